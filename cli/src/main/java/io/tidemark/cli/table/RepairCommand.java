@@ -8,6 +8,7 @@ import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -19,11 +20,13 @@ import picocli.CommandLine.Option;
         },
         footer = {"  tidemark repair parcels", "  tidemark repair parcels --give-up s3://lake/parcels/17.parquet"})
 public final class RepairCommand extends TableBoundCommand {
+    private static final Pattern OF_DELETES = Pattern.compile("\\.(part|keys|deaths|vectors)$");
+
     @Option(
             names = "--give-up",
             paramLabel = "FILE",
             description =
-                    "Remove this unreadable file for good, with its rows and all instants that held it. Repeat it for more.")
+                    "Remove this unreadable file for good, with its rows and all instants that held it. If it is a lost record of deletes, those rows may come back. Repeat it for more.")
     private List<String> giveUp = new ArrayList<>();
 
     @Option(
@@ -48,6 +51,9 @@ public final class RepairCommand extends TableBoundCommand {
         report(
                 done,
                 "Repaired " + table.name() + ": accepted " + Words.count(done.accepted(), "file") + " again" + withdrawn
-                        + ". The oldest readable instant is " + done.oldestInstant() + ".");
+                        + ". The oldest readable instant is " + done.oldestInstant() + "."
+                        + (giveUp.stream().anyMatch(OF_DELETES.asPredicate())
+                                ? " Deleted rows may have come back, so repeat those deletes."
+                                : ""));
     }
 }

@@ -17,6 +17,7 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the inputs of a compaction for as long as its output cannot be read, since they are then the only copy of its rows.
  * The output may have been lost or damaged since its record, or an older release may have recorded it unseen.
  */
-record Replacements(NodeContext node, TableState state) {
+public record Replacements(NodeContext node, TableState state) {
     private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
     /** Few, since each takes the buffers of a scan. */
     private static final int PARALLEL_READS = 2;
@@ -33,24 +34,32 @@ record Replacements(NodeContext node, TableState state) {
 
     /** The furthest horizon, up to the wanted one, that passes no such compaction. */
     long limit(long wanted) {
+        return firstFlawed(wanted, _ -> true)
+                .map(output -> output.addedAt() - 1)
+                .orElse(wanted);
+    }
+
+    /** Among the outputs whose inputs this horizon would expire. */
+    public Optional<DataFile> firstFlawed(long wanted, Predicate<DataFile> needed) {
         // An output that has left the table again was read by a later compaction, or has been given up.
         List<DataFile> outputs = state.history().headMap(wanted, true).values().stream()
                 .filter(event -> event.kind() == Event.Kind.COMPACT && event.instant() > state.horizon())
                 .flatMap(event -> state.files().addedAt(event.instant()).stream())
                 .filter(file -> !file.removed())
+                .filter(needed)
                 .toList();
         for (List<DataFile> group : Groups.ofSize(outputs, PARALLEL_READS)) {
-            Optional<Long> kept = node.scheduler().map(group, PARALLEL_READS, this::lastInstantBeforeIfFlawed).stream()
+            Optional<DataFile> kept = node.scheduler().map(group, PARALLEL_READS, this::ifFlawed).stream()
                     .flatMap(Optional::stream)
                     .findFirst();
             if (kept.isPresent()) {
-                return kept.get();
+                return kept;
             }
         }
-        return wanted;
+        return Optional.empty();
     }
 
-    private Optional<Long> lastInstantBeforeIfFlawed(DataFile output) {
+    private Optional<DataFile> ifFlawed(DataFile output) {
         ParquetSource source = output.source();
         return WholeObjects.flaw(node.store(), source.location(), source.size())
                 .or(() -> damageOf(source))
@@ -61,7 +70,7 @@ record Replacements(NodeContext node, TableState state) {
                             state.name(),
                             before,
                             flaw);
-                    return before;
+                    return output;
                 });
     }
 

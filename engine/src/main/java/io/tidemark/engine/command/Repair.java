@@ -1,14 +1,16 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
+import io.tidemark.engine.repair.LivenessRepair;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * Accepts files again that were restored or touched. It fails, after doing all else, if any stay unreadable.
  *
- * @param giveUp unreadable files to remove first, with their rows
+ * @param giveUp unreadable objects to remove first: data files with their rows, and others with their deletes
  * @param trust the owner vouches for files that have their old size and footer and no other proof
  * @param digest also reads every file taken in place that has no digest yet
  */
@@ -19,12 +21,14 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
         FileRepair repair = new FileRepair(leader.term());
         try {
             if (!giveUp.isEmpty()) {
-                new GiveUp(leader.term()).of(giveUp);
+                new GiveUp(leader.term(), trust).of(giveUp);
             }
             if (!trust && leader.term().state().following() != null) {
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
             }
+            List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
             repair.accept(trust, digest, leader.jobs()::whileFolded);
+            LivenessRepair.requireNone(left);
         } finally {
             leader.jobs().afterRepair();
         }

@@ -1,11 +1,16 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.repair.LostKeys;
 
-/** Has what a damaged object held of an index rebuilt from the data. */
+/** Has what a damaged object held of an index, or of the tail, rebuilt from the data. */
 public record ReportDamagedRun(long index, String location) implements Command {
+    /** For an object that holds only keys. */
+    public static final long NO_INDEX = -1;
+
     @Override
     public long run(Leadership leader) {
+        new LostKeys(leader.term()).remake(location);
         IndexTasks.reportDamage(leader.term(), index, location);
         return leader.term().confirmedState().instant();
     }

@@ -5,12 +5,23 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a followed table explain why a task could not read a file, before the task's job takes that for damage. */
 public final class LostFiles {
     private volatile @Nullable Consumer<String> explainer;
+    private final AtomicLong revivals = new AtomicLong();
+
+    /** Dead rows may come back, since the record of their deletes has been given up. */
+    public void noteRevival() {
+        revivals.incrementAndGet();
+    }
+
+    public long revivals() {
+        return revivals.get();
+    }
 
     /** The explainer returns once the state no longer retains a file that its owner has rightly deleted. */
     public void explainWith(Consumer<String> follower) {

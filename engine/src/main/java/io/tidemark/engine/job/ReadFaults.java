@@ -34,7 +34,9 @@ public final class ReadFaults {
         /** For passing over a file, or for making derived data again. A mistake costs only time. */
         OF_UPKEEP(Duration.ofSeconds(10), Duration.ofSeconds(10)),
         /** For what cannot be undone. */
-        OF_A_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1));
+        OF_A_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1)),
+        /** The same, where the owner says that access to the whole store is gone for good. */
+        OF_A_VOUCHED_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1));
 
         private final Duration withAnError;
         private final Duration withADenial;
@@ -44,9 +46,6 @@ public final class ReadFaults {
             this.withADenial = withADenial;
         }
     }
-
-    /** When the table has nothing else in that store, nothing shows that a denial is meant for this object. */
-    private static final Duration PATIENCE_WITH_NO_WITNESS = Duration.ofMinutes(5);
 
     private static final Duration PAUSE = Duration.ofSeconds(2);
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
@@ -186,15 +185,14 @@ public final class ReadFaults {
         // A lake's few files may all be rotten, and upkeep loses nothing by passing over them.
         boolean needsNoWitness = witnesses.isEmpty() || (patience == Patience.OF_UPKEEP && Locations.isUri(location));
         if (node.scheduler().map(witnesses, WITNESSES, this::isServed).contains(true)
-                || (needsNoWitness && !denied && answersBeside(location))) {
+                || (needsNoWitness && !denied && answersBeside(location))
+                || (denied && patience == Patience.OF_A_VOUCHED_LOSS)) {
             return denied ? patience.withADenial : patience.withAnError;
         }
-        if (denied && witnesses.isEmpty() && patience == Patience.OF_A_LOSS) {
-            return PATIENCE_WITH_NO_WITNESS;
-        }
         throw ErrorCode.UNAVAILABLE.error(
-                "The store of " + location + " gives none of the table's other objects either. "
-                        + fault.error().getMessage(),
+                "Nothing shows that its store gives other objects. "
+                        + fault.error().getMessage()
+                        + (denied ? " If access is gone for good, give the file up with `--trust`." : ""),
                 fault.error());
     }
 

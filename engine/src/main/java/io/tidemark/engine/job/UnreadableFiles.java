@@ -3,6 +3,8 @@ package io.tidemark.engine.job;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.repair.LivenessRepair;
+import io.tidemark.engine.repair.LostKeys;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.timeline.state.DataFile;
@@ -49,7 +51,7 @@ public final class UnreadableFiles {
                 work.run();
                 return;
             } catch (TidemarkException failure) {
-                if (!note(failure)) {
+                if (!remakeKeys(failure) && !note(failure)) {
                     throw failure;
                 }
                 if (failures == FAILURES_BEFORE_A_SURVEY) {
@@ -132,6 +134,10 @@ public final class UnreadableFiles {
         }
     }
 
+    private boolean remakeKeys(TidemarkException failure) {
+        return failure instanceof DamagedObjectException damage && new LostKeys(term).remake(damage.location());
+    }
+
     private boolean note(TidemarkException failure) {
         if (failure.code() != ErrorCode.DAMAGED && failure.code() != ErrorCode.TOO_LARGE) {
             return false;
@@ -145,7 +151,12 @@ public final class UnreadableFiles {
         }
         for (DataFile file : untried) {
             if (objectsOf(file).anyMatch(location::equals)) {
-                add(file, failure.getMessage(), failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE);
+                add(
+                        file,
+                        failure.getMessage(),
+                        !location.equals(file.source().location())
+                                ? LivenessRepair.ADVICE
+                                : failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE);
             }
         }
         LOG.warn("Upkeep of table {} passes over a file. {}", term.state().name(), failure.getMessage());
@@ -164,6 +175,7 @@ public final class UnreadableFiles {
     }
 
     private void survey() {
+        new LostKeys(term).remakeMissing();
         TableState state = term.state();
         // The others are settled from their commits' keys, and not read.
         List<DataFile> files =

@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -46,15 +47,19 @@ public final class Recovery {
         source.noteFailedRead(failure);
     }
 
+    /** Asks for the index entries and the keys that the object held to be made again. */
     public void reportRuns(TableState state, String location) {
-        for (Harmed run : runsIn(state, location)) {
-            try {
+        try {
+            for (Harmed run : runsIn(state, location)) {
                 if (!run.reported()) {
                     source.reportDamagedRun(run.index().id(), location);
                 }
-            } catch (TidemarkException e) {
-                LOG.warn("Cannot report the damaged run in {}; the next read of it will try again", location, e);
             }
+            if (holdsKeysIn(state, location) && !state.header().dropped()) {
+                source.reportDamagedRun(ReportDamagedRun.NO_INDEX, location);
+            }
+        } catch (TidemarkException e) {
+            LOG.warn("Cannot report the damage of {}; the next read of it will try again", location, e);
         }
     }
 
@@ -67,9 +72,13 @@ public final class Recovery {
                                         && vector.slice().location().equals(location)))
                 || state.tail().log().shards().stream()
                         .anyMatch(shard -> shard.slice().location().equals(location))
-                || state.tail().commits().values().stream()
-                        .flatMap(commit -> commit.parts().stream())
-                        .anyMatch(keys -> keys.slice().location().equals(location));
+                || holdsKeysIn(state, location);
+    }
+
+    private static boolean holdsKeysIn(TableState state, String location) {
+        return state.tail().commits().values().stream()
+                .flatMap(commit -> commit.parts().stream())
+                .anyMatch(keys -> keys.slice().location().equals(location));
     }
 
     private static List<Harmed> runsIn(TableState state, String location) {

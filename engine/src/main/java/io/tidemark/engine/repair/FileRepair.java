@@ -12,6 +12,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public record FileRepair(Term term) {
         report(left.stream()
                 .filter(finding -> after.retains(finding.file().id()))
                 .toList());
+        new EarlyExpiry(term).requireSoundFirstOutput();
     }
 
     private List<Long> stillUnproven(List<Examiner.Finding> left) {
@@ -73,7 +75,12 @@ public record FileRepair(Term term) {
                 successors.put(file.id(), finding.examined().found());
             }
         }
-        term.record(new FilesWithdrawn(List.copyOf(successors.keySet()), successors));
+        new EarlyExpiry(term)
+                .withdraw(
+                        successors.keySet().stream()
+                                .map(id -> Objects.requireNonNull(state.file(id)))
+                                .toList(),
+                        successors);
     }
 
     private static void report(List<Examiner.Finding> left) {

@@ -12,7 +12,6 @@ import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.store.Locations;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
-import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -23,25 +22,41 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Takes objects that cannot be read out of a table. That is final, so it takes this server's word and the workers'. */
-public record GiveUp(Term term) {
+/**
+ * Takes objects that cannot be read out of a table. That is final, so a data file takes this server's word and the workers'.
+ *
+ * @param vouched the owner knows that a denial of a whole store is for good
+ */
+public record GiveUp(Term term, boolean vouched) {
     private static final int PARALLEL_FILES = 4;
 
     /** It refuses all if one of them can be read, or may be again soon. */
     public void of(List<String> names) {
         TableState state = term.confirmedState();
-        Set<String> locations = locationsOf(names, state);
+        Map<String, Runnable> ofDeletes = new LivenessObjects(term, state).reads();
+        Set<String> locations = locationsOf(names, state, ofDeletes.keySet());
+        ofDeletes.keySet().retainAll(locations);
         List<DataFile> files = state.retainedFiles()
                 .filter(file -> locations.contains(file.source().location()))
                 .toList();
         requireUnreadable(state, files, locations);
-        term.record(new FilesWithdrawn(files.stream().map(DataFile::id).toList(), Map.of()));
+        term.scheduler()
+                .map(
+                        List.copyOf(ofDeletes.entrySet()),
+                        PARALLEL_FILES,
+                        read -> lastingDamage(state, read.getKey(), locations, read.getValue()));
+        new EarlyExpiry(term).withdraw(files, Map.of());
+        if (!ofDeletes.isEmpty()) {
+            new LivenessRepair(term).giveUp(ofDeletes.keySet());
+        }
     }
 
-    private Set<String> locationsOf(List<String> names, TableState state) {
-        Map<String, List<String>> byUri =
-                state.retainedFiles().map(file -> file.source().location()).collect(Collectors.groupingBy(this::uriOf));
+    private Set<String> locationsOf(List<String> names, TableState state, Set<String> others) {
+        Map<String, List<String>> byUri = Stream.concat(
+                        state.retainedFiles().map(file -> file.source().location()), others.stream())
+                .collect(Collectors.groupingBy(this::uriOf));
         Set<String> locations = new TreeSet<>();
         for (String name : names) {
             List<String> named = byUri.get(uriOf(name));
@@ -94,7 +109,12 @@ public record GiveUp(Term term) {
             TableState state, String location, Set<String> suspects, Runnable read) {
         try {
             return term.readFaults()
-                    .damageIn(state, location, suspects, ReadFaults.Patience.OF_A_LOSS, read)
+                    .damageIn(
+                            state,
+                            location,
+                            suspects,
+                            vouched ? ReadFaults.Patience.OF_A_VOUCHED_LOSS : ReadFaults.Patience.OF_A_LOSS,
+                            read)
                     .orElseThrow(() -> refusal(location, "it can be read"));
         } catch (TidemarkException e) {
             throw e.code() == ErrorCode.UNAVAILABLE ? refusal(location, "its trouble may pass. " + e.getMessage()) : e;

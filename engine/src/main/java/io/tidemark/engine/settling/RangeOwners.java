@@ -48,9 +48,9 @@ final class RangeOwners {
         this.termName = Long.toHexString(term.scheduler().random().nextLong());
     }
 
-    /** Random, unlike the term's epoch, which comes again after a restore. */
+    /** Random, unlike the term's epoch, which comes again after a restore. It changes when dead rows come back. */
     String termName() {
-        return termName;
+        return termName + Long.toHexString(term.lostFiles().revivals());
     }
 
     /** For each range its worker. */

@@ -22,6 +22,7 @@ import io.tidemark.engine.lookup.ListKeptRanges;
 import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
+import io.tidemark.engine.repair.FindSuperseded;
 import io.tidemark.engine.repair.SumFiles;
 import io.tidemark.engine.settling.ScanUnindexedKeys;
 import io.tidemark.engine.settling.SettleRange;
@@ -47,6 +48,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(CarryDeletes.class),
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
+    @JsonSubTypes.Type(FindSuperseded.class),
     @JsonSubTypes.Type(SumFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(ListUnnamed.class),

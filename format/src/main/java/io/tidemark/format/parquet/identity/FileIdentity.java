@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.identity;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -86,6 +87,13 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
             return store.stat(location);
         } catch (DamagedObjectException denial) {
             onDenial.accept(denial);
+            return Optional.empty();
+        } catch (TidemarkException e) {
+            // S3 gives a refused look as the mistake of whoever offers the file.
+            if (e.code() != ErrorCode.INVALID) {
+                throw e;
+            }
+            onDenial.accept(new DamagedObjectException(location, "access to it is denied. " + e.getMessage(), e));
             return Optional.empty();
         }
     }

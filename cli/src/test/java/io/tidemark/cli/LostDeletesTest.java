@@ -1,0 +1,182 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The store loses an object that tells which rows are dead. */
+class LostDeletesTest {
+    private static final int ROWS = 1000;
+
+    @TempDir
+    Path folder;
+
+    private Site site;
+
+    @BeforeEach
+    void importRows() throws IOException {
+        start();
+        site.put("t/owned.parquet", 1, ROWS);
+        site.shell.ok("import t lake/t --key id");
+    }
+
+    @AfterEach
+    void stop() {
+        site.close();
+    }
+
+    @Test
+    void theKeysOfACommitsRowsAreReadAgainFromItsFile() throws IOException {
+        site.shell.ok("index create t id --name sorted --layout sorted");
+        site.write("t", 7);
+        lose(".part");
+
+        site.shell.ok("compact t");
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut());
+        assertThat(site.ids("lookup t sorted 7")).containsExactly(7L);
+    }
+
+    @Test
+    void aReaderHasTheKeysOfAnUpsertedFileMadeAgain() throws IOException {
+        site.shell.ok("import t " + site.put("more/upsert.parquet", 1, 5) + " --upsert");
+        lose(".keys");
+
+        site.shell.fails(1, "scan t", ".keys");
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut());
+    }
+
+    @Test
+    void theKeysOfDeletesAreGivenUpOnlyByName() throws IOException {
+        site.write("t", 7);
+        site.shell.ok("delete t --key 1");
+        String lost = lose(".part");
+        site.shell.ok("delete t --key 2");
+
+        site.shell.fails(1, "repair t", lost, "COME BACK");
+        assertThat(site.shell.ok("repair t --give-up " + lost).out()).contains("may have come back");
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut(2));
+        site.shell.ok("compact t");
+        assertThat(site.ids("scan t")).isEqualTo(allBut(2));
+    }
+
+    @Test
+    void aVectorOfRowsThatWereAllWrittenAgainIsMadeAgain() throws IOException {
+        site.write("t", 7);
+        site.write("t", 8);
+        foldAndClean();
+        lose(".vectors");
+
+        site.shell.ok("repair t");
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut());
+    }
+
+    @Test
+    void aLostVectorCostsNoFileAndOnlyItsPlainDeletes() throws IOException {
+        site.write("t", 7);
+        site.shell.ok("delete t --key 1");
+        foldAndClean();
+        String lost = lose(".vectors");
+        site.shell.ok("delete t --key 2");
+
+        site.shell.fails(4, "repair t --give-up " + site.lake.resolve("t/owned.parquet"), "sound", lost);
+        site.shell.fails(1, "repair t", lost, "COME BACK");
+        site.shell.ok("repair t --give-up " + lost);
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut(2));
+    }
+
+    @Test
+    void aLostShardOfTheLogRevivesNoRowThatWasWrittenAgain() throws IOException {
+        site.close();
+        site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=task_rows=1280");
+        String twice = Stream.of(1, 2)
+                .flatMap(_ -> LongStream.rangeClosed(1, 50).mapToObj(id -> id + "\n"))
+                .collect(Collectors.joining());
+        site.shell.ok("write t - --format csv", "id\n" + twice);
+        Site.eventually().until(() -> site.info("t").unsettledKeys() == 0);
+        String lost = lose(".deaths");
+
+        site.shell.fails(1, "repair t", lost);
+        site.shell.ok("repair t --give-up " + lost);
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut());
+        site.shell.ok("compact t");
+        assertThat(site.ids("scan t")).isEqualTo(allBut());
+    }
+
+    @Test
+    void aSoundVectorCannotBeGivenUp() throws IOException {
+        site.shell.ok("delete t --key 1");
+        foldAndClean();
+
+        site.shell.fails(4, "repair t --give-up " + newest(".vectors"), "it can be read");
+    }
+
+    @Test
+    void noRepairExpiresTheOnlySoundCopyOfCompactedRows() throws IOException {
+        site.write("t", -1);
+        site.write("t", -2);
+        site.shell.ok("compact t");
+        Path output = newest(".parquet");
+        byte[] bytes = Files.readAllBytes(output);
+        bytes[10] ^= 1;
+        Files.write(output, bytes);
+        Path imported = site.lake.resolve("t/owned.parquet");
+        Files.delete(imported);
+        long oldest = site.info("t").oldestInstant();
+
+        site.shell.fails(
+                1, "repair t --give-up " + imported, output.getFileName().toString());
+
+        assertThat(site.info("t").oldestInstant()).isEqualTo(oldest);
+        site.shell.ok("repair t --give-up " + imported + " --give-up " + output);
+    }
+
+    private void start() throws IOException {
+        site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=file_rows=50");
+    }
+
+    private void foldAndClean() {
+        site.shell.ok("compact t");
+        site.shell.ok("clean t --retain 0s");
+    }
+
+    /** Returns the name that errors give it. */
+    private String lose(String ending) throws IOException {
+        site.close();
+        Path object = newest(ending);
+        Files.delete(object);
+        start();
+        return folder.resolve("store").relativize(object).toString();
+    }
+
+    private Path newest(String ending) throws IOException {
+        try (Stream<Path> all = Files.walk(folder.resolve("store"))) {
+            return all.filter(path -> path.toString().endsWith(ending))
+                    .max(Comparator.comparing(path -> path.toFile().lastModified()))
+                    .orElseThrow();
+        }
+    }
+
+    private static List<Long> allBut(long... dead) {
+        return LongStream.rangeClosed(1, ROWS)
+                .filter(id -> LongStream.of(dead).noneMatch(other -> other == id))
+                .boxed()
+                .toList();
+    }
+}

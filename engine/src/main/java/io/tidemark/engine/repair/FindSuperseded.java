@@ -1,0 +1,124 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.Liveness;
+import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.key.DigestRows;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Finds lost deletes again, as far as later rows with the same keys prove them, and writes vectors that have them.
+ *
+ * @param harmed the files that have lost some of their deletes
+ * @param later those that may hold rows which superseded theirs
+ * @param log without its lost shards
+ */
+public record FindSuperseded(
+        List<Column> keyColumns, List<DatedFile> harmed, List<DatedFile> later, LoggedDeletes log, Output output)
+        implements WritingTask<FindSuperseded.Done> {
+    static final int ROWS_PER_PASS = 1 << 20;
+
+    /** @param folded by file id, how many of the rows that were found must have been in its vector */
+    record Done(Map<Long, VectorRef> vectors, Map<Long, Integer> folded) {}
+
+    private record Found(DatedFile dated, DeletionVector known, BitSet dead, BitSet folded) {}
+
+    @Override
+    public Done run(NodeContext node) {
+        Readers readers = Readers.of(node);
+        List<Found> found = harmed.stream()
+                .map(dated -> new Found(dated, knownDeletes(readers, dated), new BitSet(), new BitSet()))
+                .toList();
+        if (!later.isEmpty()) {
+            search(readers, found);
+        }
+        VectorPack pack = new VectorPack(output.names(node, "vectors").get());
+        Done done = new Done(new TreeMap<>(), new TreeMap<>());
+        for (Found some : found) {
+            DataFile file = some.dated().file();
+            DeletionVector.Builder dead = new DeletionVector.Builder();
+            some.dead().stream().forEach(position -> dead.add(position, file.foldedThrough()));
+            DeletionVector vector = readers.vectorsOf(List.of(file)).getFirst().union(dead.build());
+            done.vectors().put(file.id(), new VectorRef(pack.add(vector), vector.size()));
+            done.folded().put(file.id(), some.folded().cardinality());
+        }
+        pack.write(node.store());
+        return done;
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Done done) {
+        return done.vectors().values().stream().map(VectorRef::slice);
+    }
+
+    @Override
+    public Class<Done> resultType() {
+        return Done.class;
+    }
+
+    private DeletionVector knownDeletes(Readers readers, DatedFile dated) {
+        return new Liveness(readers, keyColumns, log)
+                .vectors(List.of(dated.file()))
+                .getFirst();
+    }
+
+    private void search(Readers readers, List<Found> found) {
+        DigestRows rows = new DigestRows();
+        Runnable pass = () -> {
+            DigestRows sorted = rows.sorted();
+            rows.clear();
+            later.forEach(other -> compare(readers, sorted, found, other));
+        };
+        for (int i = 0; i < found.size(); i++) {
+            long number = i;
+            readers.forEachKey(found.get(i).dated().file(), keyColumns, (position, bytes, start, end) -> {
+                if (rows.size() == ROWS_PER_PASS) {
+                    pass.run();
+                }
+                rows.add(KeyHash.of(bytes, start, end), Address.of(number, position), KeyDigest.of(bytes, start, end));
+            });
+        }
+        pass.run();
+    }
+
+    private void compare(Readers readers, DigestRows rows, List<Found> found, DatedFile other) {
+        readers.scheduler().giveWay();
+        DeletionVector deadOfOther = knownDeletes(readers, other);
+        readers.forEachKey(other.file(), keyColumns, (position, bytes, start, end) -> {
+            long hash = KeyHash.of(bytes, start, end);
+            for (int row = rows.firstFrom(hash); row < rows.size() && rows.key(row) == hash; row++) {
+                Found some = found.get((int) Address.fileId(rows.value(row)));
+                int own = Address.position(rows.value(row));
+                if (!some.folded().get(own)
+                        && other.supersedes(
+                                position, some.dated(), own, () -> deadOfOther.kills(position, Long.MAX_VALUE))
+                        && rows.digest(row).equals(KeyDigest.of(bytes, start, end))) {
+                    some.dead().set(own);
+                    some.folded().set(own, wasFolded(some, own, other.newestWrite()));
+                }
+            }
+        });
+    }
+
+    /** A settled delete is in the log or in the vector. */
+    private static boolean wasFolded(Found some, int position, long deadBy) {
+        return deadBy <= some.dated().file().foldedThrough()
+                || (deadBy <= some.dated().settledThrough() && !some.known().kills(position, Long.MAX_VALUE));
+    }
+}

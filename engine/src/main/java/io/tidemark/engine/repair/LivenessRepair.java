@@ -1,0 +1,111 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.job.ReadFaults;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.settling.RoundsWithout;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds lost {@link LivenessObjects}, and makes them again where that is exact. */
+public record LivenessRepair(Term term) {
+    public static final String ADVICE =
+            "It tells which rows are dead. Restore it, or run `tidemark repair TABLE`, which makes it again if it can.";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LivenessRepair.class);
+    private static final int PARALLEL_OBJECTS = 8;
+
+    /** Returns the damage that is left. */
+    public List<DamagedObjectException> mend() {
+        TableState state = term.confirmedState();
+        List<DamagedObjectException> damaged = term
+                .scheduler()
+                .map(
+                        List.copyOf(new LivenessObjects(term, state).reads().entrySet()),
+                        PARALLEL_OBJECTS,
+                        read -> term.readFaults()
+                                .damageIn(
+                                        state,
+                                        read.getKey(),
+                                        Set.of(read.getKey()),
+                                        ReadFaults.Patience.OF_UPKEEP,
+                                        read.getValue()))
+                .stream()
+                .flatMap(Optional::stream)
+                .filter(damage -> !new LostKeys(term).remake(damage.location()))
+                .toList();
+        Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
+        if (!lost.isEmpty() && state.following() == null) {
+            try {
+                new LostDeletes(term, lost).remakeVectors();
+            } catch (DamagedObjectException other) {
+                LOG.warn("The rows of table {} cannot prove its lost deletes. {}", state.name(), other.getMessage());
+            }
+        }
+        Set<String> left = stillNeeded(lost.stream());
+        return damaged.stream()
+                .filter(damage -> left.contains(damage.location()))
+                .toList();
+    }
+
+    public static void requireNone(List<DamagedObjectException> left) {
+        if (!left.isEmpty()) {
+            throw UnreadableFiles.report(
+                    left.stream().map(DamagedObjectException::getMessage).toList(),
+                    "Each such object tells which rows are dead, and the data files are not at fault. Restore it, or"
+                            + " give it up with `--give-up OBJECT`. Rows that it deleted then COME BACK, unless a later row"
+                            + " with the same key is there, and all earlier instants expire.");
+        }
+    }
+
+    void giveUp(Set<String> objects) {
+        Following.refuseWrite(term.state());
+        Set<String> lost = stillNeeded(objects.stream().filter(location -> !new LostKeys(term).remake(location)));
+        if (lost.isEmpty()) {
+            return;
+        }
+        LOG.warn(
+                "Table {} gives up {}. Rows that were deleted may come back.",
+                term.state().name(),
+                lost);
+        term.lostFiles().noteRevival();
+        new LostDeletes(term, lost).giveUp();
+        try {
+            new RoundsWithout(term, lost).run();
+        } finally {
+            markRevival();
+        }
+    }
+
+    /** An empty commit shows in the history, and tells Iceberg readers that the rows have changed. */
+    private void markRevival() {
+        term.lostFiles().noteRevival();
+        term.record(new Committed(
+                new Ledger.Claim("gave-up-deletes-" + term.scheduler().uniqueName(), List.of(), List.of()),
+                List.of(),
+                false,
+                Map.of(),
+                new SnapshotTerms(0, Map.of("operation", "overwrite"), null)));
+        new EarlyExpiry(term).toLastEvent();
+    }
+
+    /** Cleanup may have taken an object rightly meanwhile. */
+    private Set<String> stillNeeded(Stream<String> locations) {
+        Set<String> needed =
+                new LivenessObjects(term, term.confirmedState()).reads().keySet();
+        return locations.filter(needed::contains).collect(Collectors.toCollection(TreeSet::new));
+    }
+}

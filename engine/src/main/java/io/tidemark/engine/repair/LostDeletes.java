@@ -1,0 +1,131 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.timeline.change.DeletesMerged;
+import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Replaces lost vectors and shards of the delete log with what the table's rows prove. The instants of those deletes are
+ * lost too, so all earlier instants expire.
+ */
+record LostDeletes(Term term, Set<String> lost) {
+    /** Makes those vectors again of which every row is proven dead, so that none comes back. */
+    void remakeVectors() {
+        replace(false);
+    }
+
+    /** Rows come back unless a later row with their key is there. */
+    void giveUp() {
+        replace(true);
+    }
+
+    private void replace(boolean atAnyCost) {
+        term.awaitCondition(
+                () -> term.state().pins().values().stream().noneMatch(pin -> pin.kind() == Pin.Kind.SETTLE));
+        try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
+            TableState state = job.snapshot();
+            Map<Long, VectorRef> vectors = new TreeMap<>();
+            for (FindSuperseded.Done done : search(job, atAnyCost)) {
+                done.vectors().forEach((id, vector) -> {
+                    DataFile file = Objects.requireNonNull(state.file(id));
+                    if (atAnyCost
+                            ? lostVector(file) || vector.deadRows() > file.deadRows()
+                            : Objects.equals(done.folded().get(id), file.deadRows())) {
+                        vectors.put(id, vector);
+                    }
+                });
+            }
+            boolean onlyHistoryNeedsThem = state.filesAt(state.instant()).noneMatch(this::lostVector)
+                    && state.retainedFiles().anyMatch(this::lostVector);
+            if (vectors.isEmpty() && !atAnyCost && !onlyHistoryNeedsThem) {
+                return;
+            }
+            new EarlyExpiry(term).toLastEvent();
+            job.await(job.record(new VectorsGrown(job.pin(), 0, List.of(), vectors)));
+            if (atAnyCost) {
+                dropShards(job);
+            }
+        }
+    }
+
+    private List<FindSuperseded.Done> search(Job job, boolean withLog) {
+        TableState state = job.snapshot();
+        List<DeleteLogShard> lostShards =
+                state.tail().log().shards().stream().filter(this::isLost).toList();
+        Predicate<DataFile> lostLog = file -> lostShards.stream()
+                .anyMatch(shard ->
+                        Address.fileId(shard.first()) <= file.id() && file.id() <= Address.fileId(shard.last()));
+        Function<DataFile, DatedFile> dated = file -> DatedFile.of(state, file, lostVector(file), lostLog.test(file));
+        List<DataFile> live = state.filesAt(state.instant()).toList();
+        List<DatedFile> writes = live.stream()
+                .map(dated)
+                .filter(file -> state.schema().keyed() && file.newestWrite() > 0)
+                .toList();
+        LoggedDeletes log = new LoggedDeletes(
+                state.tail().log().runs().values().stream()
+                        .map(run ->
+                                new DeleteLogRun(run.through(), run.sinceMillis(), run.reviewed(), soundShards(run)))
+                        .toList(),
+                state.tail().log().through());
+        List<DataFile> harmed = live.stream()
+                .filter(file -> lostVector(file) || (withLog && lostLog.test(file)))
+                .toList();
+        TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
+        return job.awaitAll(Groups.ofRows(harmed, FindSuperseded.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()
+                .map(group -> group.stream().map(dated).toList())
+                .map(group -> {
+                    long known = group.stream()
+                            .mapToLong(DatedFile::knownThrough)
+                            .min()
+                            .orElseThrow();
+                    List<DatedFile> later = writes.stream()
+                            .filter(file -> file.newestWrite() > known)
+                            .toList();
+                    return job.run(
+                            new FindSuperseded(state.schema().keyColumns(), group, later, log, job.output()), tasks);
+                })
+                .toList());
+    }
+
+    private void dropShards(Job job) {
+        term.state().tail().log().runs().forEach((id, run) -> {
+            if (run.shards().stream().anyMatch(this::isLost)) {
+                job.await(job.record(new DeletesMerged(job.pin(), List.of(id), false, soundShards(run))));
+            }
+        });
+    }
+
+    private List<DeleteLogShard> soundShards(DeleteLogRun run) {
+        return run.shards().stream().filter(shard -> !isLost(shard)).toList();
+    }
+
+    private boolean isLost(DeleteLogShard shard) {
+        return lost.contains(shard.slice().location());
+    }
+
+    private boolean lostVector(DataFile file) {
+        return file.vector() instanceof VectorRef vector
+                && lost.contains(vector.slice().location());
+    }
+}
