@@ -7,3 +7,5 @@ The server still knew the old table by that name, and the old sequencer answered
 Other answers with no record: adding a column, altering, compacting and cleaning already confirmed the state, and every verdict of the sequencer waits for its batch. `repair` with nothing to do did not, and now does.
 
 Test: `StaleSequencerTest.aDroppedTableDoesNotAnswerForARequestThatItOnceCommitted`. The simulation has no mutation for it, because its neighbours address their tables by id and never reuse a request id.
+
+**Cost** (by reading, not timed). One check of the log's end for a repeated commit, and none for a first one.

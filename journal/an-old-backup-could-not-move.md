@@ -11,3 +11,5 @@
 **Limit.** A main store on which only 0.3.0 has run cannot be told from its copy. So it moves too, if a node is given a copy of a further store while it cannot reach the original.
 
 **Test.** `TenancyTest.storesThatNameNoOwnerMoveOnlyOnceTheOriginalsAreGone`.
+
+**Cost** (by reading, not timed). A few requests to the old stores, at the first start of a move.

@@ -11,3 +11,5 @@
 **Limit.** If all of `layout/` is replaced by the backup's, the main store looks like a restore of that backup.
 
 **Test.** `TenancyTest.aDescriptorFromBeforeAMoveIsRefusedUntilTheRightStoresAreGiven`.
+
+**Cost** (by reading, not timed). One listing and one read when a node with several stores starts.

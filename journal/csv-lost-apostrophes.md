@@ -12,3 +12,5 @@ A review of known bugs showed that the keys `'+4420` and `+4420` became one, bec
 
 A file that fits both readings is an error that names the two options. One case can still be misread: a bare header above lines that are all fully quoted and all have such an apostrophe.
 Files of 0.3.0 have no mark, and need `--guarded-text`. The tests are in `RowFilesTest`.
+
+**Cost** (by reading, not timed). CSV that 0.3.0 wrote needs `--guarded-text`, and guarded lines have more quotes.

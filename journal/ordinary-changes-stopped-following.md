@@ -15,3 +15,5 @@
 | A catalog's 503 became 500 | Snapshots were loaded lazily, outside the mapping of errors. | They are loaded with the table. | Only the outside script |
 
 A NaN partition was suspected of stopping a follower too. It does not: `partitionsOfEveryTypeGiveTheirValues` has one.
+
+**Cost** (by reading, not timed). One listing while a hint is away, one build of an index whose included column became nested, and snapshots that are loaded with the table.

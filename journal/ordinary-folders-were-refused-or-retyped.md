@@ -21,3 +21,5 @@ Left as they are:
 - Written rows have no `geo` note until they are merged with a file that has one.
 
 The tests are in `ImportedValuesTest`, `ForeignTimesTest` and `ImportPolicyTest`.
+
+**Cost** (by reading, not timed). A folder that mixes marked and unmarked text is read once more.

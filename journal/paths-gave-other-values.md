@@ -18,3 +18,5 @@ We first meant to take a link's own values. But a store that keeps files by cont
 
 Every commit of `files` now resolves its paths once more. Spellings in a key are compared with those of the retained files, so a compaction makes the table forget them.
 A fastparquet value with a slash in it is still cut there. The tests are `PathValuesTest`, `ImportedValuesTest` and `ImportPolicyTest`.
+
+**Cost** (by reading, not timed). A commit of `files` resolves its paths once more, and some folders that 0.3.0 misread are now refused.

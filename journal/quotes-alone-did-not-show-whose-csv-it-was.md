@@ -8,3 +8,5 @@ A tester found that our own CSV was refused if every value of its first guarded 
 - **Left.** A header with under two plain names has no place for the mark, and a first guard may come after the header has gone. If that line has no spare quotes, reading it back asks for `--guarded-text`.
   Another program's file still loses apostrophes if it has such a header without quotes, CRLF, and an apostrophe in every line, all in quotes.
 - **Tests.** `RowFilesTest.ownCsvReadsBackWhicheverOfItsValuesNeedQuotes` and `anApostropheThatCouldBeTheGuardIsNeverGuessed`.
+
+**Cost** (by reading, not timed). CSV output holds back its first 1,000 lines or 64 K characters.

@@ -7,3 +7,5 @@ Outside tests found two ways to lose a request id.
 **An import that makes its table.** For a partitioned folder or an Iceberg table the command sent no id, so a second run committed again. The id now goes into the table's first commit, and a repeat gets that instant. A server of 0.3.0 ignores the field.
 
 Tests: `RepeatedRequestsTest.aRequestIdThatTheLogCannotHoldIsRefused`, `CommandsTest.theFirstImportOfAPartitionedFolderKeepsItsRequestId` and `aRepeatedImportOfAWholeTableGetsItsFirstInstant`.
+
+**Cost** (by reading, not timed). An id with half a surrogate pair is refused.

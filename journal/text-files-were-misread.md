@@ -7,3 +7,5 @@ Outside tests of input files found three misreads, each with status 0.
 - `--charset` was ignored for JSON Lines. It now applies.
 
 The tests are in `RowFilesTest`. The lead that `import --key '"a,b"'` makes two columns was true for folders: the key travelled as a list between commas. Such names are now quoted (`ImportedValuesTest`).
+
+**Cost** (by reading, not timed). Some values of our CSV gain quotes.

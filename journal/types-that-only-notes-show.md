@@ -14,3 +14,5 @@ Outside tests of imports and a review of known bugs found these. The tests are i
 
 Those files keep their own unit. Converting on read would make rows disagree with their index entries, and with older nodes. Failing on each such file would close tables that have one unit and are right.
 A fix must compare the units of all of a table's old files, and rebuild its indexes. That was not tried. Importing the files into a new table mends them.
+
+**Cost** (by reading, not timed). A commit of `files` reads one more footer, and a file with an interval, variant or geometry gives no new table.
