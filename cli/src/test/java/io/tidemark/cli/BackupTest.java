@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,12 @@ class BackupTest {
     void onAFolder() throws Exception {
         Path store = folder.resolve("store");
         backUpLoseAndRestore(store, store.toString());
+
+        Path restored = folder.resolve("new-disk");
+        environment.put("STORE", restored.toString());
+        run("umask 022\n" + runbookSteps().get(1));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(restored)))
+                .isEqualTo("rwx------");
     }
 
     @Test
@@ -228,7 +235,7 @@ class BackupTest {
 
     private static List<String> runbookSteps() throws IOException {
         String runbook = Files.readString(Path.of("../docs/runbook.md"));
-        return Pattern.compile("```sh\n(rclone .*?)```", Pattern.DOTALL)
+        return Pattern.compile("```sh\n((?:umask \\d+\n)?rclone .*?)```", Pattern.DOTALL)
                 .matcher(runbook)
                 .results()
                 .map(block -> block.group(1))

@@ -13,7 +13,6 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.PieceReplaced;
-import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -102,23 +101,31 @@ final class BuildFailures {
             segment.pieces().values().stream()
                     .filter(piece -> IndexTasks.holds(piece.run(), damage.location()))
                     .findFirst()
-                    .ifPresent(piece -> sortAgain(state, segment, piece, damage));
+                    .ifPresent(piece -> sortAgain(segment, piece, damage));
         }
     }
 
-    /** A piece that has lost a file would number its rows differently, and one made in steps is too large for a task. */
-    private void sortAgain(TableState state, Segment segment, Segment.Piece piece, DamagedObjectException damage) {
-        List<DataFile> files = state.retainedFiles(piece.fromId(), piece.toId()).toList();
-        if (state.header().level() < PieceReplaced.FEATURE_LEVEL
-                || piece.partial()
-                || piece.run().shards().size() > 1
-                || files.size() != piece.run().fileIds().length) {
-            LOG.warn("Sorting a segment again. {}", damage.getMessage());
-            term.record(new SegmentReset(index.id(), segment.fromId()));
-            return;
-        }
+    /**
+     * The merged ranges stay too, unless the piece has lost a file and so would number its rows differently, or has to be
+     * sorted in steps.
+     */
+    private void sortAgain(Segment segment, Segment.Piece piece, DamagedObjectException damage) {
         LOG.warn("Sorting a piece again. {}", damage.getMessage());
         try (Job job = Job.backfilling(term, index.id())) {
+            TableState state = term.confirmedState();
+            // Erasure may have reset the segment meanwhile.
+            if (!(state.index(index.id()).backfill().segments().get(segment.fromId()) instanceof Segment current)) {
+                return;
+            }
+            List<DataFile> files =
+                    state.retainedFiles(piece.fromId(), piece.toId()).toList();
+            if (state.header().level() < PieceReplaced.FEATURE_LEVEL
+                    || piece.partial()
+                    || (files.size() == 1 && piece.run().shards().size() > 1)
+                    || files.size() != piece.run().fileIds().length) {
+                SoundPieces.keep(term, index.id(), current, other -> other.fromId() != piece.fromId());
+                return;
+            }
             Run run =
                     job.await(IndexTasks.index(job, new TaskGroup(Lane.BUILD), index, files, IndexFiles.Purpose.PIECE));
             term.record(new PieceReplaced(

@@ -46,10 +46,12 @@ final class IndexShare {
         }
     }
 
-    /** A hash index on the record key that covers every file or has it as debt. */
+    /** A hash index on the record key that covers every file or has it as debt, and awaits no repair. */
     static @Nullable Index usable(TableState state) {
         return onKey(state)
                 .filter(index -> index.maintained() && index.backfill().finished())
+                .filter(index -> index.coverage().runs().values().stream()
+                        .allMatch(run -> run.damaged().isEmpty()))
                 .findFirst()
                 .orElse(null);
     }

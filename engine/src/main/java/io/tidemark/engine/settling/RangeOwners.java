@@ -1,6 +1,8 @@
 package io.tidemark.engine.settling;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -14,9 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +31,8 @@ final class RangeOwners {
     private static final int TASKS_OF_ROWS_IN_A_RANGE = 8;
 
     private static final Duration SHUNNED_FOR = Duration.ofMinutes(1);
+    private static final Duration HUNG_AFTER = Duration.ofMinutes(1);
+    private static final Duration SHUNNED_FOR_HANGING = Duration.ofMinutes(10);
 
     private record Choice(int range, String worker, long score) {}
 
@@ -38,7 +43,7 @@ final class RangeOwners {
 
     private final Term term;
     private final String termName;
-    private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> shunnedUntilNanos = new ConcurrentHashMap<>();
 
     /** It never falls within a term, as other ranges need other copies. */
     private volatile long keepersForIngest;
@@ -55,13 +60,15 @@ final class RangeOwners {
 
     /** For each range its worker. */
     List<String> choose(TableState state) {
-        failedAtNanos.values().removeIf(since -> term.scheduler().since(since).compareTo(SHUNNED_FOR) > 0);
+        shunnedUntilNanos
+                .values()
+                .removeIf(until -> term.scheduler().since(until).isPositive());
         List<String> all = term.board().workers();
         if (all.isEmpty()) {
             throw ErrorCode.UNAVAILABLE.error("No worker is left to settle table " + state.name());
         }
         List<String> sound = all.stream()
-                .filter(worker -> !failedAtNanos.containsKey(worker))
+                .filter(worker -> !shunnedUntilNanos.containsKey(worker))
                 .toList();
         long taskRows = term.settings().taskRows();
         keepersForIngest = Math.clamp(
@@ -72,18 +79,49 @@ final class RangeOwners {
         return assign(state.id(), Math.max(keepersForIngest, keepersForRows), sound.isEmpty() ? all : sound);
     }
 
-    /** A failure may be the keeper's own, so any worker tries again. If the keeper has left, the next round chooses anew. */
+    /** A keeper may hang while it goes on polling, so a task that takes very long also goes to any worker. */
     <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
-        return job.run(task, group, keeper).exceptionallyCompose(failure -> {
-            if (failure.getCause() instanceof CancellationException
-                    || !term.board().workers().contains(keeper)) {
-                return CompletableFuture.failedFuture(failure);
+        CompletableFuture<R> bound = job.run(task, group, keeper);
+        return term.scheduler().fork(() -> {
+            if (term.scheduler().awaitDone(bound, HUNG_AFTER)) {
+                return unlessKeeperFails(bound, () -> job.run(task, group), keeper);
             }
-            return job.run(task, group).thenApply(result -> {
-                failedAtNanos.put(keeper, term.scheduler().nanoTime());
+            CompletableFuture<R> copy = job.run(task, group);
+            try {
+                term.scheduler().await(CompletableFuture.anyOf(bound, copy).handle((_, _) -> true));
+                if (bound.state() == Future.State.SUCCESS) {
+                    return bound.resultNow();
+                }
+                R result = term.scheduler().await(copy);
+                shun(keeper, SHUNNED_FOR_HANGING);
                 return result;
-            });
+            } finally {
+                bound.cancel(false);
+                copy.cancel(false);
+            }
         });
+    }
+
+    /**
+     * A failure may be the keeper's own, so any worker tries again. If the keeper has left, the next round chooses anew. A
+     * missing shard is to be repaired, even if another worker has a copy.
+     */
+    private <R> R unlessKeeperFails(CompletableFuture<R> bound, Supplier<CompletableFuture<R>> again, String keeper) {
+        try {
+            return term.scheduler().await(bound);
+        } catch (TidemarkException failure) {
+            if (failure instanceof MissingObjectException
+                    || !term.board().workers().contains(keeper)) {
+                throw failure;
+            }
+            R result = term.scheduler().await(again.get());
+            shun(keeper, SHUNNED_FOR);
+            return result;
+        }
+    }
+
+    private void shun(String keeper, Duration time) {
+        shunnedUntilNanos.put(keeper, term.scheduler().nanoTime() + time.toNanos());
     }
 
     /** The number of ranges is a power of two. */

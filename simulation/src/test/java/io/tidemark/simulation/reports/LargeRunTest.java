@@ -178,6 +178,29 @@ class LargeRunTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void settlingGoesOnWhileALostFileHoldsUpTheRepairOfAShard(long seed) {
+        Story.tell(seed, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
+            fill(story);
+            story.cluster.oracle().sabotage(locations(onlyRun(story).run()).get(2));
+            story.cluster
+                    .oracle()
+                    .sabotage(story.state()
+                            .retainedFiles()
+                            .findFirst()
+                            .orElseThrow()
+                            .source()
+                            .location());
+            restartAll(story);
+
+            story.write(rows(0, ROWS));
+
+            story.await("settling", () -> !story.state().tail().unsettledBy(Long.MAX_VALUE));
+            assertThat(story.state().tail().log().behind()).hasSize(1);
+        });
+    }
+
     private static void fill(Story story) {
         for (int from = 0; from < ROWS; from += 50) {
             story.write(rows(from, from + 50));

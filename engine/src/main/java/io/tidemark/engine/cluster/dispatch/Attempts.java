@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.cluster.rpc.Failure;
 import java.time.Duration;
 import java.util.Collection;
@@ -47,6 +48,8 @@ final class Attempts {
     /** Another worker has done the task, so the fault was theirs. */
     void blame(WorkerState succeeded, long nowNanos) {
         failures.remove(succeeded);
+        // The server has confirmed what is reported as missing, so the other worker only had a copy.
+        failures.values().removeIf(failure -> failure.toException() instanceof MissingObjectException);
         failures.forEach((seat, failure) -> seat.standing.setAside(failure, nowNanos));
     }
 

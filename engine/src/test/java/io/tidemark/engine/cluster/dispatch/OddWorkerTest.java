@@ -3,6 +3,7 @@ package io.tidemark.engine.cluster.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
@@ -44,6 +45,18 @@ class OddWorkerTest {
 
         assertThat(task.join().failure()).isNull();
         assertThat(board.setAside()).isEqualTo(Map.of("odd", "no luck"));
+    }
+
+    @Test
+    void aWorkerIsNotBlamedForAMissingObjectOfWhichAnotherHasACopy() {
+        join("cold", "warm");
+        CompletableFuture<Result> task = submit();
+
+        work("cold", Failure.of(new MissingObjectException("tables/t/work/1.run")));
+        work("warm", null);
+
+        assertThat(task.join().failure()).isNull();
+        assertThat(board.setAside()).isEmpty();
     }
 
     @Test
