@@ -24,6 +24,33 @@ public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache 
 
     private record Key(ParquetSource origin, List<Column> columns) implements CacheKey {}
 
+    private record Unportable(ParquetSource origin) implements CacheKey {}
+
+    /** As {@link #among}, and also the imported files on which some reader would fail by itself. */
+    public Map<ParquetSource, String> toRewrite(Stream<ParquetSource> sources, Schema schema) {
+        List<ParquetSource> all = sources.toList();
+        Map<ParquetSource, String> found = among(all.stream(), schema);
+        List<ParquetSource> others = all.stream()
+                .filter(source -> source.outsideStore() && !found.containsKey(source))
+                .toList();
+        List<Boolean> unportable = scheduler.map(others, PARALLEL_READS, this::isUnportable);
+        for (int i = 0; i < others.size(); i++) {
+            if (unportable.get(i)) {
+                found.put(others.get(i), "it has a type that some readers lack");
+            }
+        }
+        return found;
+    }
+
+    private boolean isUnportable(ParquetSource source) {
+        try {
+            return cache.get(new Unportable(source), () -> parquet.hasUnportableTypes(source), answer -> 0);
+        } catch (TidemarkException e) {
+            // A purge erases rows first of all, and must not wait for a file that has none to erase.
+            return false;
+        }
+    }
+
     /** Each with its quirk. */
     public Map<ParquetSource, String> among(Stream<ParquetSource> sources, Schema schema) {
         List<ParquetSource> all = sources.toList();

@@ -155,15 +155,18 @@ public final class ParquetFiles {
 
     /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
     public Map<Integer, KeyRange> bounds(ParquetSource source, List<Column> columns) {
-        return fromStatistics(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
+        return fromFooter(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
     }
 
     public boolean hasUuidBounds(ParquetSource source, List<Column> columns) {
-        return fromStatistics(source, columns, FileBounds::anyOfUuids);
+        return fromFooter(source, columns, FileBounds::anyOfUuids);
     }
 
-    private <T> T fromStatistics(
-            ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
+    boolean hasUnportableTypes(ParquetSource source) {
+        return fromFooter(source, List.of(), (metadata, projection) -> UnportableTypes.areIn(metadata));
+    }
+
+    private <T> T fromFooter(ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
         Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
         FileMetaData metadata = trailer.decode();
         Projection projection =
