@@ -8,6 +8,6 @@ A tester upgraded a cluster that followed a partitioned table with files from `a
 
 **Cost.** The sequencer reads the partition columns of such files at the upgrade, and at each change of the name mapping.
 
-**Test.** `RebindingTest`.
+**Test.** `RebindingTest` and `FollowUpgradeTest`.
 
 **Open.** A file in a null partition is bound by other names, so it still counts as changed.
