@@ -85,7 +85,7 @@ class ReceiptArchiveTest {
     void cleanupMovesThemAndKeepsOnlyTheRunsThatAreNeeded() {
         for (int round = 0; round < 2; round++) {
             useUp(names("round" + round, 1 << 15));
-            archive(1 << 15);
+            server.execute("t", new Clean(0L, false));
             assertThat(table().ledger().takenIn().buckets()).isEmpty();
         }
         server.execute("t", new Clean(0L, false));
