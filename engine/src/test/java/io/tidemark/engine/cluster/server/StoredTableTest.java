@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -14,10 +15,13 @@ import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.receipts.ReceiptArchiver;
+import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -27,10 +31,15 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SnapshotIds;
+import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -52,16 +61,18 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-5";
+    private static final String NEWEST = "format-6";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
+    private static final String TAKEN_FILE = "s3://lake/taken.parquet";
     private static final int STEPS = 6;
 
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -92,19 +103,33 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", NEWEST})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", NEWEST})
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4", NEWEST})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", NEWEST})
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
 
+    @Test
+    void keepsWhatLevel3HasPromised() throws IOException {
+        Properties facts = load("format-6", location -> true);
+        start();
+        TableState state = server.table(TABLE);
+        assertThat(new TakenFiles(node, state, () -> state).untaken(List.of(TAKEN_FILE, "other")))
+                .containsExactly("other");
+        assertThat(snapshotIds().toString()).isEqualTo(facts.getProperty("ids"));
+    }
+
     private void readAndWrite(Properties facts) {
         start();
+        if (!facts.containsKey("ids")) {
+            assertThat(snapshotIds())
+                    .containsExactlyElementsOf(server.table(TABLE).snapshots().keySet());
+        }
         for (int step = 0; step < STEPS; step++) {
             assertAnswers(step, Long.parseLong(facts.getProperty("instant" + step)));
         }
@@ -180,6 +205,7 @@ class StoredTableTest {
                 .toList();
         server.createTable(new TableDefinition(
                 TABLE, Schemas.create(columns, List.of("id")), new Retention(century, century, century)));
+        archiveAReceipt();
         Properties facts = new Properties();
         for (int step = 0; step < STEPS; step++) {
             facts.setProperty("instant" + step, Long.toString(commit("step" + step, upload(step))));
@@ -192,11 +218,32 @@ class StoredTableTest {
             }
         }
 
+        facts.setProperty("ids", snapshotIds().toString());
         facts.setProperty("part", upload(STEPS));
         TableLog log = new TableLog(store, server.table(TABLE).id());
         log.writeCheckpoint(new Timeline(log, scheduler).fresh());
         stop();
         return facts;
+    }
+
+    private void archiveAReceipt() {
+        server.execute(TABLE, leader -> {
+            Term term = leader.term();
+            term.record(new LevelRaised(FeatureLevel.NEWEST));
+            term.record(new Cleaned(0, 0, List.of(), List.of(TAKEN_FILE)));
+            long later =
+                    term.record(TableAltered.passing(scheduler.nowMillis())).instant();
+            term.record(new Cleaned(0, later, List.of(), List.of()));
+            new ReceiptArchiver(term, 1).archiveIfDue(Duration.ZERO);
+            return later;
+        });
+    }
+
+    private List<Long> snapshotIds() {
+        TableState state = server.table(TABLE);
+        return state.snapshots().values().stream()
+                .map(stored -> SnapshotIds.served(state, stored).id())
+                .toList();
     }
 
     private void build(String column) {
@@ -230,7 +277,9 @@ class StoredTableTest {
                     .forEach(object -> folder.put(object.location(), store.get(object.location())));
         }
         try (OutputStream file = Files.newOutputStream(FOLDERS.resolve(NEWEST).resolve(FACTS))) {
-            facts.store(file, "The instant of each step, and a part that was uploaded but not committed");
+            facts.store(
+                    file,
+                    "The instant of each step, the snapshots' ids, and a part that was uploaded but not committed");
         }
     }
 
