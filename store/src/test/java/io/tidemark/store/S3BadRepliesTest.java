@@ -284,6 +284,13 @@ class S3BadRepliesTest {
         assertThatThrownBy(() -> store.get("key")).isInstanceOf(DeniedException.class);
     }
 
+    @Test
+    void aGatewaysPageMayPass() {
+        play(xml(200, "<html>Back soon</html>"));
+        contentType = "text/html";
+        assertThatThrownBy(() -> store.get("key")).matches(S3Errors::mayPass);
+    }
+
     private void play(Reply... replies) {
         script.clear();
         requests.clear();

@@ -70,7 +70,7 @@ public final class PartLoader {
                 throw ErrorCode.INVALID.error("Invalid part '" + token + "': it does not match the stored upload");
             }
             ParquetSource data = footer == null ? null : confirmed(scheduler.await(footer), sidecar);
-            Part part = describe(table, token.sidecarLocation(), sidecar, data);
+            Part part = describe(table, indexesAsMeant(table, token, sidecar), token.sidecarLocation(), sidecar, data);
             if (part.keys() != null) {
                 keySets.accept(
                         part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
@@ -91,6 +91,19 @@ public final class PartLoader {
         }
     }
 
+    /** To any other index the part is debt. */
+    private static List<IndexSpec> indexesAsMeant(TableSpec table, PartToken token, Sidecar sidecar) {
+        Meanings then = Meanings.in(sidecar);
+        Meanings now = Meanings.of(table.schema().columns(), table.indexes());
+        if (!then.columnsAreAsIn(now)) {
+            throw ErrorCode.REFUSED.error("Cannot commit part '" + token
+                    + "': it has a column that the table lost when it went back to an earlier state. Upload it again.");
+        }
+        return table.indexes().stream()
+                .filter(index -> then.agrees(index.id(), now))
+                .toList();
+    }
+
     private static ParquetSource confirmed(ParquetSource data, Sidecar sidecar) {
         if (data.rows() != sidecar.rows() || data.footerChecksum() != sidecar.footerChecksum()) {
             throw new DamagedObjectException(data.location(), "it is not the file that was uploaded");
@@ -98,14 +111,15 @@ public final class PartLoader {
         return data;
     }
 
-    private static Part describe(TableSpec table, String location, Sidecar sidecar, @Nullable ParquetSource data) {
+    private static Part describe(
+            TableSpec table, List<IndexSpec> indexes, String location, Sidecar sidecar, @Nullable ParquetSource data) {
         Map<Long, Slice> slices = sidecar.slices(location);
         Slice keys = slices.get(Sidecar.KEYS);
         if ((keys != null) != (table.schema().keyed() && sidecar.rows() > 0)) {
             throw new DamagedObjectException(location, "its record keys do not fit the table");
         }
         Map<Long, List<Shard>> entries = new TreeMap<>();
-        for (IndexSpec index : table.indexes()) {
+        for (IndexSpec index : indexes) {
             long section = Sidecar.sectionOf(index);
             byte[] bytes = sidecar.sections().get(section);
             boolean unsorted = sidecar.unsorted().contains(section);

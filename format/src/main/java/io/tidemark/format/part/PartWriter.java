@@ -67,7 +67,7 @@ public final class PartWriter {
                 TableSpec spec = scheduler.await(table);
                 SidecarBuilder sidecar = new SidecarBuilder(spec, kind, columns);
                 feed.read(sidecar::add);
-                return storeSidecar(spec, scheduler.await(name), sidecar, encoded);
+                return storeSidecar(spec, scheduler.await(name), sidecar, columns, encoded);
             });
             ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
@@ -95,8 +95,12 @@ public final class PartWriter {
     }
 
     private PartToken storeSidecar(
-            TableSpec table, UploadName name, SidecarBuilder builder, CompletableFuture<Encoded> encoded) {
-        Sidecar alone = builder.finish(scheduler);
+            TableSpec table,
+            UploadName name,
+            SidecarBuilder builder,
+            List<Column> columns,
+            CompletableFuture<Encoded> encoded) {
+        Sidecar alone = Meanings.of(columns, table.indexes()).addTo(builder.finish(scheduler));
         Encoded file = scheduler.await(encoded);
         Sidecar complete = file.data().map(alone::beside).orElse(alone);
         byte[] sidecar = complete.encode();

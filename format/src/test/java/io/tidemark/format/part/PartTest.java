@@ -86,8 +86,23 @@ class PartTest {
         assertThat(part.entries().get(BY_ID.id()).get(0).slice().offset())
                 .isEqualTo(part.keys().slice().offset());
         IndexSpec other = new IndexSpec(BY_ID.id(), Layout.HASH, BY_POSTCODE.columns());
-        assertThatThrownBy(() -> load(new TableSpec("t1", 7, SCHEMA, List.of(other)), token))
-                .hasMessageContaining("its record keys are not the entries of index 3");
+        assertThat(load(new TableSpec("t1", 7, SCHEMA, List.of(other)), token).entries())
+                .isEmpty();
+    }
+
+    @Test
+    void idsThatWereGivenOutAgainAreNotTakenForWhatTheWriterMeant() {
+        String token = writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L}));
+
+        IndexSpec other = new IndexSpec(BY_POSTCODE.id(), Layout.SORTED, SCHEMA.keyColumns());
+        assertThat(load(new TableSpec("t1", 7, SCHEMA, List.of(BY_ID, other)), token)
+                        .entries())
+                .containsOnlyKeys(BY_ID.id());
+        Schema renamed = Schemas.create(
+                List.of(new ColumnDefinition("town", "string", false), new ColumnDefinition("id", "long", true)),
+                List.of("id"));
+        assertThatThrownBy(() -> load(new TableSpec("t1", 7, renamed, List.of()), token))
+                .hasMessageContaining("Upload it again");
     }
 
     @Test

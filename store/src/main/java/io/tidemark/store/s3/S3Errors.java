@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -52,7 +53,7 @@ public final class S3Errors {
                 return false;
             }
             fromSdk |= cause instanceof SdkException;
-            unreachable |= cause instanceof IOException;
+            unreachable |= cause instanceof IOException || cause instanceof RetryableException;
         }
         return fromSdk && unreachable;
     }
