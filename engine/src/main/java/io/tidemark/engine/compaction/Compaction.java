@@ -66,7 +66,7 @@ public final class Compaction {
                                 term.node().parquet(),
                                 term.scheduler(),
                                 term.node().cache())
-                        .among(state.filesAt(state.instant()).map(DataFile::source), state.schema())
+                        .toRewrite(state.filesAt(state.instant()).map(DataFile::source), state.schema())
                 : Map.of();
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
