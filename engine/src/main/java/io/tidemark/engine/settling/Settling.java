@@ -95,8 +95,14 @@ public final class Settling {
         long usual = IndexShare.usable(state) == null
                 ? ROUNDS_BEHIND * settings.settleKeys()
                 : Math.ceilDiv(settings.settleKeys(), 4);
-        return state.tail().keyCount() >= Math.min(usual, mostKeysToWait(settings))
-                || state.tail().commits().size() >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
+        Tail tail = state.tail();
+        // No hurry shortens what is kept for a file that cannot be read.
+        boolean whole = tail.log().behind().isEmpty();
+        long keys = whole ? tail.keyCount() : unsettledKeys(tail);
+        int commits = whole
+                ? tail.commits().size()
+                : tail.between(tail.log().through(), Long.MAX_VALUE).size();
+        return keys >= Math.min(usual, mostKeysToWait(settings)) || commits >= ROUNDS_BEHIND * LONG_TAIL_COMMITS;
     }
 
     private static long mostKeysToWait(Settings settings) {
