@@ -1,5 +1,6 @@
 import math
 
+import polars
 import pyarrow as pa
 from cluster import TableTest, catalog, rows_of
 from pyiceberg.expressions import And, GreaterThan, In, LessThan, Not
@@ -14,6 +15,7 @@ class FloatsTest(TableTest):
         self.assertEqual([row["id"] for row in rows_of(table.scan("kg = 2.5"))], [1])
         self.assertEqual(table.scan().count(), 2)
         self.assertEqual(table.to_polars().collect()["id"].to_list(), [1, 2])
+        self.assertEqual(table.to_polars().select(polars.len()).collect().item(), 2)
 
     def test_infinite_literals(self) -> None:
         self.create([], id="long", kg="double")

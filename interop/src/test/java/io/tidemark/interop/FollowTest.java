@@ -62,6 +62,7 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PartitionUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -936,6 +937,55 @@ class FollowTest {
             assertThat(scan.planFiles())
                     .extracting(task -> task.residual().toString())
                     .containsExactly(Expressions.equal("code", code).toString());
+        }
+    }
+
+    @Test
+    void aDroppedPartitionColumnKeepsItsValuesForEarlierSnapshotsAndForDeletes() throws IOException {
+        create(2);
+        DataFile file = append(0, 2, "north");
+        long then = current();
+        source.newRowDelta()
+                .addDeletes(files.equalityDeletes(
+                        file, List.of("id", "region"), List.<Object[]>of(new Object[] {0, "north"})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        source.updateSpec().removeField("region").commit();
+        source.updateSchema().deleteColumn("region").commit();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+            assertThat(IcebergGenerics.read(served).useSnapshot(then).build())
+                    .extracting(row -> row.getField("region"))
+                    .containsExactly("north", "north");
+            // A reader takes these in place of the file's values, also to match the deletes.
+            assertThat(served.newScan().planFiles())
+                    .singleElement()
+                    .satisfies(task -> assertThat(task.deletes()).hasSize(1))
+                    .satisfies(
+                            task -> assertThat(PartitionUtil.constantsMap(task)).doesNotContainKey(3));
+        }
+    }
+
+    @Test
+    void anEarlierSnapshotIsPlannedAfterItsPartitionColumnWasWidened() throws IOException {
+        Schema schema = new Schema(optional(1, "depot", Types.IntegerType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("depot").build());
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {10})))
+                .commit();
+        long then = current();
+        source.updateSchema().updateColumn("depot", Types.LongType.get()).commit();
+        source.newAppend().commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(IcebergGenerics.read(tidemark.loadTable(TableIdentifier.of("default", name)))
+                            .useSnapshot(then)
+                            .build())
+                    .extracting(row -> row.get(0))
+                    .containsExactly(10);
         }
     }
 

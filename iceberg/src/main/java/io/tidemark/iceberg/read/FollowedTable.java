@@ -203,7 +203,8 @@ public final class FollowedTable {
         if (tasks.size() <= most
                 || shares > Integer.MAX_VALUE
                 || tasks.getFirst().copied()) {
-            new MisreadPartitions(planning, sources, metadata, new PlanRequest(token), hiddenFrom(dialect, token))
+            new MisreadPartitions(
+                            planning, sources, metadata, new PlanRequest(token), hiddenFrom(dialect, token, tasks))
                     .refuse(tasks.stream()
                             .filter(task -> !task.copied())
                             .map(Planned::file)
@@ -225,7 +226,7 @@ public final class FollowedTable {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
         JsonNode residual = dialect.residual(metadata.schema(), request);
-        HiddenPartitions hidden = hiddenFrom(dialect, request);
+        HiddenPartitions hidden = hiddenFrom(dialect, request, tasks);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (Planned task : tasks) {
             ObjectNode one = described.addObject();
@@ -248,16 +249,14 @@ public final class FollowedTable {
         return hidden.describe(file, dialect.toJson(file, metadata.spec(file.specId())));
     }
 
-    /** A client that names no snapshot reads by the names that its specs have. */
-    private HiddenPartitions hiddenFrom(Dialect dialect, JsonNode token) {
+    private HiddenPartitions hiddenFrom(Dialect dialect, JsonNode token, List<Planned> tasks) {
         return HiddenPartitions.of(
                 dialect,
                 metadata,
-                token.path(ANY_SCHEMA).asBoolean()
-                        ? List.of()
-                        : IndexedSnapshot.schemasSince(
-                                metadata, token.path("snapshot-id").asLong()),
-                filterOf(token));
+                schemasOfClient(token, token.path("snapshot-id").asLong()),
+                !token.path(ANY_SCHEMA).asBoolean(),
+                new PlanRequest(token),
+                tasks.stream().flatMap(task -> task.deletes().stream()));
     }
 
     private List<Planned> tasks(JsonNode request, Planning planning, Predicate<String> inShare) {

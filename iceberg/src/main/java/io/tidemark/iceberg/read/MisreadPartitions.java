@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a plan of a followed table if its client would misread a value that is only in a file's partition. */
 record MisreadPartitions(
@@ -44,7 +46,7 @@ record MisreadPartitions(
             List<FileField> fields =
                     planning.context().parquet().fieldsOf(sources.io().locate(doubt.path));
             if (!held.apply(fields).contains(doubt.column.fieldId())) {
-                if (planning.dialect() == Dialect.JAVA) {
+                if (!planning.dialect().needsPlans()) {
                     throw withoutPartition(doubt.column.name() + ", which " + doubt.path + " lacks,");
                 }
                 String text = Transforms.identity().toHumanString(doubt.column.type(), doubt.value);
@@ -56,9 +58,21 @@ record MisreadPartitions(
 
     private static RuntimeException withoutPartition(String lost) {
         return ErrorCode.INVALID.error(
-                "Cannot plan for Iceberg Java with a partition of NaN or infinity, or a filter on a name that has changed: "
+                "Cannot plan a scan whose client would misread a partition of NaN or infinity, or of a changed column: "
                         + lost
                         + " would be lost. Read it through a catalog with warehouse=manifests, or from the source.");
+    }
+
+    /** A file with no partition must itself hold each column that is wanted, even a dropped one. */
+    private @Nullable NestedField columnOf(PartitionField field, DataFile file) {
+        if (!hidden.has(file)) {
+            return metadata.schema().asStruct().field(field.sourceId());
+        }
+        return metadata.schemas().reversed().stream()
+                .flatMap(schema -> Stream.ofNullable(schema.findField(field.sourceId())))
+                .filter(column -> hidden.wanted().contains(column.fieldId()))
+                .findFirst()
+                .orElse(null);
     }
 
     private List<Doubt> doubtsOf(DataFile file) {
@@ -66,7 +80,7 @@ record MisreadPartitions(
         for (int i = 0; i < file.partition().size(); i++) {
             PartitionField field = metadata.spec(file.specId()).fields().get(i);
             if (field.transform().isIdentity()
-                    && metadata.schema().asStruct().field(field.sourceId()) instanceof NestedField column
+                    && columnOf(field, file) instanceof NestedField column
                     && file.partition().get(i, Object.class) instanceof Object value
                     && (hidden.has(file) || planning.dialect().misreadsIfOnlyInPath(column.name(), value, request))) {
                 doubts.add(new Doubt(file.location(), column, value));

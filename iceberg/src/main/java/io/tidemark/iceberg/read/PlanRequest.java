@@ -17,6 +17,14 @@ record PlanRequest(JsonNode json) {
                         .anyMatch(name -> name.equals("*") || name.equalsIgnoreCase(column));
     }
 
+    /** Whether it selects or tests the column, or a field in it. */
+    boolean uses(String column) {
+        String start = column + ".";
+        return selects(column)
+                || Stream.concat(json.path("select").valueStream().map(JsonNode::asText), namesIn(json.path("filter")))
+                        .anyMatch(name -> (name + ".").regionMatches(true, 0, start, 0, start.length()));
+    }
+
     /** For a metadata column, which no wildcard selects. */
     boolean names(String column) {
         return json.path("select").valueStream().anyMatch(name -> name.asText().startsWith(column));

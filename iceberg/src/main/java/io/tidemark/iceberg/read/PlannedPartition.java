@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.PartitionSpec;
@@ -19,7 +20,7 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Iceberg cannot write the partition of a file whose spec has a dropped column, or only dropped fields. */
+/** Iceberg cannot write the partition of a file whose spec has a dropped or widened column, or only dropped fields. */
 final class PlannedPartition {
     private static final int WIDEST_PRECISION = 38;
 
@@ -28,7 +29,8 @@ final class PlannedPartition {
     static JsonNode fileWithIt(ContentFile<?> file, PartitionSpec spec) {
         List<NestedField> fields = spec.partitionType().fields();
         boolean odd = file.partition().size() > 0
-                && (spec.isUnpartitioned() || fields.stream().anyMatch(PlannedPartition::isUnknown));
+                && (spec.isUnpartitioned()
+                        || IntStream.range(0, fields.size()).anyMatch(i -> isOdd(file.partition(), i, fields.get(i))));
         JsonNode json = Json.parse(ContentFileParser.toJson(file, odd ? standIn(spec, file.partition()) : spec));
         if (json.get("partition") instanceof ArrayNode values) {
             for (int i = 0; i < fields.size(); i++) {
@@ -47,7 +49,9 @@ final class PlannedPartition {
     private static PartitionSpec standIn(PartitionSpec spec, StructLike partition) {
         List<NestedField> fields = new ArrayList<>();
         for (NestedField field : spec.partitionType().fields()) {
-            Type type = isUnknown(field) ? typeOf(partition.get(fields.size(), Object.class)) : field.type();
+            Type type = isOdd(partition, fields.size(), field)
+                    ? typeOf(partition.get(fields.size(), Object.class))
+                    : field.type();
             fields.add(NestedField.optional(field.fieldId(), "p" + field.fieldId(), type));
         }
         PartitionSpec.Builder standIn =
@@ -68,6 +72,16 @@ final class PlannedPartition {
             case UUID _ -> Types.UUIDType.get();
             case null, default -> Types.StringType.get();
         };
+    }
+
+    private static boolean isOdd(StructLike partition, int place, NestedField field) {
+        return isUnknown(field) || (place < partition.size() && isNarrower(partition.get(place, Object.class), field));
+    }
+
+    /** A scan of an earlier snapshot gives values in the types of that time. */
+    static boolean isNarrower(@Nullable Object value, NestedField field) {
+        TypeID type = field.type().typeId();
+        return (value instanceof Integer && type == TypeID.LONG) || (value instanceof Float && type == TypeID.DOUBLE);
     }
 
     private static boolean isUnknown(NestedField field) {
