@@ -43,6 +43,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
@@ -958,11 +959,13 @@ class FollowTest {
                     .extracting(row -> row.getField("region"))
                     .containsExactly("north", "north");
             // A reader takes these in place of the file's values, also to match the deletes.
-            assertThat(served.newScan().planFiles())
-                    .singleElement()
-                    .satisfies(task -> assertThat(task.deletes()).hasSize(1))
-                    .satisfies(
-                            task -> assertThat(PartitionUtil.constantsMap(task)).doesNotContainKey(3));
+            for (int commits = 0; commits < 2; commits++) {
+                FileScanTask task = served.newScan().planFiles().iterator().next();
+                assertThat(task.deletes()).hasSize(1);
+                assertThat(PartitionUtil.constantsMap(task)).doesNotContainKey(3);
+                source.newAppend().commit();
+                served.refresh();
+            }
         }
     }
 

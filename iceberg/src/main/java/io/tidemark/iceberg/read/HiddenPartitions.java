@@ -97,8 +97,7 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
 
     private boolean isMisread(PartitionSpec spec, int place, @Nullable Object value) {
         PartitionField field = spec.fields().get(place);
-        if (value != null
-                && field.transform().isIdentity()
+        if (field.transform().isIdentity()
                 && wanted.contains(field.sourceId())
                 && metadata.schema().findField(field.sourceId()) == null) {
             return true;

@@ -63,6 +63,13 @@ record MisreadPartitions(
                         + " would be lost. Read it through a catalog with warehouse=manifests, or from the source.");
     }
 
+    /** Iceberg may read a dropped column's value as null, so that one always counts as a value. */
+    private @Nullable Object valueOf(DataFile file, int place, NestedField column) {
+        return metadata.schema().findField(column.fieldId()) == null
+                ? "unknown"
+                : file.partition().get(place, Object.class);
+    }
+
     /** A file with no partition must itself hold each column that is wanted, even a dropped one. */
     private @Nullable NestedField columnOf(PartitionField field, DataFile file) {
         if (!hidden.has(file)) {
@@ -81,7 +88,7 @@ record MisreadPartitions(
             PartitionField field = metadata.spec(file.specId()).fields().get(i);
             if (field.transform().isIdentity()
                     && columnOf(field, file) instanceof NestedField column
-                    && file.partition().get(i, Object.class) instanceof Object value
+                    && valueOf(file, i, column) instanceof Object value
                     && (hidden.has(file) || planning.dialect().misreadsIfOnlyInPath(column.name(), value, request))) {
                 doubts.add(new Doubt(file.location(), column, value));
             }
