@@ -90,6 +90,19 @@ class ImportTest(TableTest):
         call("POST", self.path + "/compact", {"purge": True})
         self.assertEqual(rows_of(self.load().scan()), [{"a": 1, "b": 2}])
 
+    def test_a_purge_rewrites_types_that_a_client_cannot_read(self) -> None:
+        kinds = [pa.timestamp("us", "Europe/Berlin"), pa.duration("us"), pa.binary(2), pa.uint8(), pa.int32()]
+        for number, kind in enumerate(kinds):
+            with self.subTest(kind):
+                self.setUp()
+                file = self.put("a.parquet", pa.table({"v": pa.array([b"ab" if number == 2 else 1], kind)}))
+                self.import_folder()
+                call("POST", self.path + "/compact", {"purge": True})
+                scan = self.load().scan()
+                self.assertEqual(len(rows_of(scan)), 1)
+                kept = any(task.file.file_path.endswith(file) for task in scan.plan_files())
+                self.assertEqual(kept, kind == pa.int32())
+
     def test_added_files_stay_the_users(self) -> None:
         data = pa.table({"id": [1]})
         table = catalog().create_table(self.identifier, data.schema)
