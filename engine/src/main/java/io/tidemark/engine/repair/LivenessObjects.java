@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The objects that say which of a table's rows are dead: the tail's key sets, the delete log's shards, and vectors. */
@@ -38,7 +37,9 @@ record LivenessObjects(Term term, TableState state) {
                                     List.of(shard),
                                     AddressRanges.of(shard.first(), shard.last() + 1),
                                     DELETES_AT_A_TIME)
-                            .forEach(Supplier::get));
+                            .forEach(stretch -> {
+                                var _ = stretch.get();
+                            }));
         }
         state.retainedFiles()
                 .flatMap(file -> Stream.ofNullable(file.vector()))

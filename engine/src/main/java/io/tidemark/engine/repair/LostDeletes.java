@@ -1,5 +1,7 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
@@ -46,7 +48,7 @@ record LostDeletes(Term term, Set<String> lost) {
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
             TableState state = job.snapshot();
             Map<Long, VectorRef> vectors = new TreeMap<>();
-            for (FindSuperseded.Done done : search(job, atAnyCost)) {
+            for (FindSuperseded.Done done : searchOnNewWorkers(job, atAnyCost)) {
                 done.vectors().forEach((id, vector) -> {
                     DataFile file = Objects.requireNonNull(state.file(id));
                     if (atAnyCost
@@ -66,6 +68,18 @@ record LostDeletes(Term term, Set<String> lost) {
             if (atAnyCost) {
                 dropShards(job);
             }
+        }
+    }
+
+    /** Otherwise the request would be repeated in silence for as long as all workers are old. */
+    private List<FindSuperseded.Done> searchOnNewWorkers(Job job, boolean withLog) {
+        try {
+            return search(job, withLog);
+        } catch (TidemarkException e) {
+            throw e.getMessage().contains("cannot read its task")
+                    ? ErrorCode.REFUSED.error(
+                            "This repair needs a worker of the server's release. " + e.getMessage(), e)
+                    : e;
         }
     }
 
