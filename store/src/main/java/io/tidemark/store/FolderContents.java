@@ -14,9 +14,6 @@ import java.util.regex.Pattern;
 
 /** Picks a table's files out of a folder. A file that could hold rows is taken or named in a refusal, never passed over. */
 record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
-    /** Delta Lake, Hudi and Spark's streams keep replaced or uncommitted files beside the live ones. */
-    private static final List<String> TABLE_LOGS = List.of("_delta_log/", ".hoodie/", "_spark_metadata/");
-
     /** What writers and file systems call their markers, summaries, unfinished work and copies. */
     private static final Pattern HOUSEKEEPING = Pattern.compile(String.join(
             "|",
@@ -33,12 +30,9 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
     /** @param named the folder as the caller named it, perhaps through a link */
     List<String> files(String named) {
         List<ObjectInfo> listed = store.list(folder, Integer.MAX_VALUE);
-        for (String log : TABLE_LOGS) {
-            if (listed.stream().anyMatch(file -> file.location().contains("/" + log))) {
-                throw refuse("its " + log
-                        + " decides which of its rows are live. Write the table out as plain Parquet first.");
-            }
-        }
+        new TableLogs(store, policy::allows).objection(folder, listed).ifPresent(why -> {
+            throw refuse(why);
+        });
         Set<String> putAside = partitionsPutAside(listed);
         List<String> files = listed.stream()
                 .filter(file -> holdsRows(file, putAside))

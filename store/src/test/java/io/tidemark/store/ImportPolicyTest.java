@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportPolicyTest {
@@ -163,6 +164,36 @@ class ImportPolicyTest {
         parquet("lake/t/day=1/a");
         parquet("lake/t/" + name + "/a");
         assertFails(ErrorCode.INVALID, name, () -> policy.expand(store, lake + "/t"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "t/day=1/hour=2, t/_delta_log/0.json, _delta_log",
+        "t/day=1, t/.hoodie/hoodie.properties, .hoodie",
+        "t/day=1, t/_spark_metadata/0, _spark_metadata",
+        "t/2027/01, t/2027/01/.hoodie_partition_metadata, .hoodie",
+        "t/data, t/metadata/snap-2-1-b.avro, Iceberg",
+        "t/data/day=1, t/metadata/snap-2-1-b.avro, Iceberg",
+        "t/day=1, t/metadata/snap-2-1-b.avro, Iceberg"
+    })
+    void refusesAPartOfATableWhoseLogDecidesWhatIsLive(String part, String log, String cause) throws IOException {
+        String data = parquet("lake/" + part + "/a");
+        // A single snapshot, as an export has, has removed no file.
+        file("lake/t/metadata/snap-1-1-a.avro");
+        assertThat(policy.expand(store, lake + "/" + part)).containsExactly(data);
+
+        file("lake/" + log);
+        assertFails(ErrorCode.INVALID, cause, () -> policy.expand(store, lake + "/" + part));
+        assertThat(policy.expand(store, data)).containsExactly(data);
+        String beside = parquet("lake/t/copies/day=1/a");
+        assertThat(policy.expand(store, lake + "/t/copies/day=1")).containsExactly(beside);
+    }
+
+    @Test
+    void aPlainFileCalledMetadataIsNoLog() throws IOException {
+        file("lake/t/metadata");
+        String data = parquet("lake/t/data/a");
+        assertThat(policy.expand(store, lake + "/t/data")).containsExactly(data);
     }
 
     @Test
