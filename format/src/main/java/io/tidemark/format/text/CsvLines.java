@@ -14,8 +14,10 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +28,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final String SEPARATORS = ",;\t|";
     private static final int HEADER_CHARACTERS = 16_384;
     private static final int MOST_FIELDS = 1 << 16;
+    private static final int MOST_CHARACTERS_AHEAD = 64 << 10;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
@@ -61,6 +64,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private final Charset charset;
     private final Separator separator;
     private final Iterator<Line> records;
+    private final Deque<Line> ahead = new ArrayDeque<>();
     private long lastLine;
 
     CsvLines(InputStream input, Charset charset) {
@@ -102,8 +106,27 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         throw InputErrors.atLine(1, "The file is empty. Its first line must name the columns.");
     }
 
+    /** Some of the lines after the one that was taken last. They are still to be taken. */
+    List<Line> upcoming() {
+        for (long characters = 0; characters < MOST_CHARACTERS_AHEAD; ) {
+            Line line = parse();
+            if (line == null) {
+                break;
+            }
+            ahead.add(line);
+            characters += line.cells().stream()
+                    .mapToLong(cell -> 1 + (cell == null ? 0 : cell.length()))
+                    .sum();
+        }
+        return List.copyOf(ahead);
+    }
+
     @Override
     protected @Nullable Line read() {
+        return ahead.isEmpty() ? parse() : ahead.remove();
+    }
+
+    private @Nullable Line parse() {
         try {
             return records.hasNext() ? records.next() : null;
         } catch (UncheckedIOException e) {
@@ -146,7 +169,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
                 break;
             }
             quoted ^= next == '"';
-            named |= Character.isLetterOrDigit(next);
+            named |= next != '"' && !Character.isWhitespace(next) && (quoted || SEPARATORS.indexOf(next) < 0);
             if (before >= 0 && next == ' ') {
                 spaces[before]++;
             }

@@ -72,7 +72,7 @@ final class CsvOutput implements TextOutput {
                 hold(cells);
                 return;
             }
-            release(!rawText && (heldQuoteAll() || (hasGuard && !hasBareValue(cells))));
+            release(!rawText && (hasGuard ? heldQuoteAll() || !hasBareValue(cells) : laterLineMayQuoteAll()));
         }
         guardedLine = hasGuard;
         csv.writeRecord(cells);
@@ -85,12 +85,16 @@ final class CsvOutput implements TextOutput {
         }
         // A large row is counted against the heap only until its answer has moved on.
         if (heldCharacters >= MOST_HELD_CHARACTERS) {
-            release(!rawText && heldQuoteAll());
+            release(!rawText && laterLineMayQuoteAll());
         }
     }
 
     private boolean heldQuoteAll() {
         return held.stream().skip(1).noneMatch(CsvOutput::hasBareValue);
+    }
+
+    private boolean laterLineMayQuoteAll() {
+        return !held.stream().skip(1).allMatch(CsvOutput::hasBareValue);
     }
 
     private static boolean hasBareValue(String[] cells) {

@@ -11,6 +11,7 @@ import io.tidemark.format.text.CsvOptions.Apostrophes;
  */
 final class GuardedLines {
     private final Apostrophes choice;
+    private final CsvLines lines;
     private final boolean marked;
     private boolean foreign;
     private boolean restoredBefore;
@@ -20,6 +21,7 @@ final class GuardedLines {
 
     GuardedLines(Apostrophes choice, CsvLines.Line header, CsvLines lines) {
         this.choice = choice;
+        this.lines = lines;
         this.marked = HeaderMark.isIn(header);
         this.foreign = lines.separator() != ',' || (header.spareQuotes() && !marked);
         // A header with no place for the mark has only its line ending to speak for it.
@@ -31,15 +33,37 @@ final class GuardedLines {
         if (choice != Apostrophes.AUTO) {
             return choice == Apostrophes.REMOVE;
         }
-        boolean suspect = line.cells().stream().anyMatch(FormulaGuard::looksProtected);
-        foreign |= suspect ? !line.valuesQuoted() : line.spareQuotes();
+        boolean suspect = isSuspect(line);
+        foreign |= isForeign(line);
         mayQuoteAll = mayQuoteAll && line.valuesQuoted();
         boolean surelyOwn = marked || restoredBefore || (line.spareQuotes() && !mayQuoteAll);
-        if (foreign ? restoredBefore : suspect && !surelyOwn) {
+        if (foreign ? restoredBefore : suspect && !surelyOwn && !laterLineIsOwn()) {
             throw unclear();
         }
         restoredBefore |= suspect && !foreign;
         return suspect && !foreign;
+    }
+
+    private boolean laterLineIsOwn() {
+        boolean quotesAll = mayQuoteAll;
+        for (CsvLines.Line line : lines.upcoming()) {
+            quotesAll = quotesAll && line.valuesQuoted();
+            if (isForeign(line)) {
+                return false;
+            }
+            if (line.spareQuotes() && !quotesAll) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSuspect(CsvLines.Line line) {
+        return line.cells().stream().anyMatch(FormulaGuard::looksProtected);
+    }
+
+    private static boolean isForeign(CsvLines.Line line) {
+        return isSuspect(line) ? !line.valuesQuoted() : line.spareQuotes();
     }
 
     private static TidemarkException unclear() {

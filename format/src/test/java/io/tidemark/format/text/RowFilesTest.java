@@ -18,6 +18,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +198,51 @@ class RowFilesTest {
         List<Object[]> rows = List.of(new Object[] {1L, " Leeds"}, new Object[] {2L, " "});
         assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
                 .containsExactlyElementsOf(rows);
+    }
+
+    @Test
+    void aHeaderWithNoLetterOrDigitStillDecidesTheSeparator() {
+        List<Column> columns = columns(List.of(), "%:string", "€:string");
+        assertThat(read(MediaType.CSV, "%,€\r\na, b\r\n".getBytes(UTF_8), columns, CsvOptions.DEFAULT))
+                .containsExactly(new Object[] {"a", " b"});
+        assertThat(read(MediaType.CSV, "%;€\na,b,c;d\n".getBytes(UTF_8), columns, CsvOptions.DEFAULT))
+                .containsExactly(new Object[] {"a,b,c", "d"});
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,first name", "first name,id", "größe,名前", "a b,c d", "a,b"})
+    void ownCsvReadsBackUnderAnyTwoNames(String header) {
+        String[] names = header.split(",");
+        List<Column> columns = columns(List.of(), names[0] + ":string", names[1] + ":string");
+        Object[] guarded = {null, "=a,b"};
+        List<Object[]> late = new ArrayList<>(Collections.nCopies(1200, new Object[] {"Lee", "plain"}));
+        late.set(5, new Object[] {null, "a,b"});
+        late.add(guarded);
+        for (List<Object[]> rows : List.of(List.<Object[]>of(guarded), late)) {
+            assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
+                    .containsExactlyElementsOf(rows);
+        }
+    }
+
+    @Test
+    void aLaterLineCanShowWhoseApostropheItIs() {
+        List<Column> columns = columns(List.of(), "a:string");
+        List<Object[]> rows = List.of(new Object[] {"=a,b"}, new Object[] {"x"}, new Object[] {"+44"});
+        assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
+                .containsExactlyElementsOf(rows);
+        byte[] foreign = "a\r\n\"'=a,b\"\r\n'+44\r\n".getBytes(UTF_8);
+        assertThatThrownBy(() -> read(MediaType.CSV, foreign, columns, CsvOptions.DEFAULT))
+                .hasMessageContainingAll("line 2", "--raw-text");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"id\",2027", "id,\"first name\"", "größe,\"first name\""})
+    void aHeaderThatIsQuotedByARuleIsNotOurs(String header) {
+        String[] names = header.replace("\"", "").split(",");
+        List<Column> columns = columns(List.of(), names[0] + ":string", names[1] + ":string");
+        byte[] csv = (header + "\r\n\"a b\",\"'+44 20\"\r\n").getBytes(UTF_8);
+        assertThat(read(MediaType.CSV, csv, columns, CsvOptions.DEFAULT))
+                .containsExactly(new Object[] {"a b", "'+44 20"});
     }
 
     @Test
