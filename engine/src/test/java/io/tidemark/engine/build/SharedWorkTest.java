@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -57,8 +59,15 @@ class SharedWorkTest {
     private final ObjectStore store = new MemoryStore();
     private final AtomicInteger inspectedByServer = new AtomicInteger();
     private final AtomicInteger readsOfData = new AtomicInteger();
+    private final AtomicInteger lowestLevel = new AtomicInteger(FeatureLevel.NEWEST);
     private final NodeContext serverNode = node(slowerThanTheWorker(), (_, message, _) -> message);
-    private final Server server = new Server(serverNode, "server", new ImportPolicy(List.of(), List.of()));
+    private final Server server =
+            new Server(serverNode, "server", new ImportPolicy(List.of(), List.of()), new Membership() {
+                @Override
+                public int lowestLevelHeard() {
+                    return lowestLevel.get();
+                }
+            });
     private final Worker worker =
             new Worker(node(countingReads(), (_, message, _) -> server.handle(message)), "worker", SLOTS);
 
@@ -101,6 +110,18 @@ class SharedWorkTest {
 
     @Test
     void theFilesOfALargeImportAreInspectedByTheWorkerUnderTheirOwnBindings() {
+        inspect400Files();
+        assertThat(inspectedByServer.get()).isLessThan(200);
+    }
+
+    @Test
+    void theServerInspectsEveryFileItselfBesideANodeThatChecksLess() {
+        lowestLevel.set(2);
+        inspect400Files();
+        assertThat(inspectedByServer.get()).isEqualTo(400);
+    }
+
+    private void inspect400Files() {
         Schema stored = Schemas.create(List.of(NUMBER), List.of());
         Schema withPath = Schemas.create(List.of(NUMBER, new ColumnDefinition("day", "long", false)), List.of());
         List<Offer> files = IntStream.range(0, 400)
@@ -121,7 +142,6 @@ class SharedWorkTest {
                                 source.location(),
                                 new Binding(false, source.binding().constants()))))
                 .containsExactlyElementsOf(files);
-        assertThat(inspectedByServer.get()).isLessThan(files.size() / 2);
     }
 
     private ObjectStore slowerThanTheWorker() {

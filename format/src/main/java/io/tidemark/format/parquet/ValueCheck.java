@@ -7,6 +7,7 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.parquet.read.ChunkValues;
 import io.tidemark.format.parquet.read.Projection;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueCheck {
     enum Rigor {
-        /** Also reads the columns that are marked as UTF-8, which Spark and Arrow do not enforce. */
+        /** Also reads the columns that are marked as UTF-8, which Spark and Arrow do not enforce, and all of a small file. */
         FULL,
         TRUSTING_TEXT,
         /** Trusts text, and lets INT96 times lose their nanoseconds. */
@@ -56,6 +57,7 @@ final class ValueCheck {
     private final Scheduler scheduler;
     private final Rigor rigor;
     private final Footer footer;
+    private final boolean readsEveryPage;
     private final Set<String> hidingNaN = new TreeSet<>();
     private @Nullable String quirk;
 
@@ -65,6 +67,10 @@ final class ValueCheck {
         this.scheduler = scheduler;
         this.rigor = rigor;
         this.footer = footer;
+        this.readsEveryPage = rigor == Rigor.FULL
+                && footer.groups().stream()
+                        .flatMap(group -> group.chunks().stream())
+                        .allMatch(chunk -> chunk.end() <= BlockSums.SMALL_FILE_BYTES);
     }
 
     /** Returns the {@link Quirks quirk} that only the values show, if there is one. */
@@ -95,7 +101,7 @@ final class ValueCheck {
                 && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
         ChunkValues.Visitor check =
                 column == null ? null : checkBounds(chunk, stored, statistics, column, source.neverNull());
-        if (check == null && !levelsMatter) {
+        if (check == null && !levelsMatter && !readsEveryPage) {
             return;
         }
         BitSet levels = visit(chunk, stored, check == null ? (bytes, start, length) -> {} : check);

@@ -11,8 +11,10 @@ import io.tidemark.format.schema.Schemas;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,16 @@ class InspectTest {
                 schema.columns(),
                 List.of(present, new Object[] {null}, present),
                 new Random(1));
+    }
+
+    @Test
+    void aPageOfNumbersThatCannotBeReadIsRefused() throws IOException {
+        write("required int64 id;", row -> row.append("id", 7L));
+        byte[] bytes = Files.readAllBytes(folder.resolve(NAME));
+        Arrays.fill(bytes, 4, 12, (byte) 0xFF);
+        Files.write(folder.resolve(NAME), bytes);
+        fixture.store.put(NAME, bytes);
+        assertRefused("page", "id long");
     }
 
     @Test
