@@ -47,6 +47,52 @@ class ImportedValuesTest {
     }
 
     @Test
+    void aValueThatFastparquetSplitAtASlashIsNotCut() throws IOException {
+        copy("fastparquet-by-v.parquet", "slashed/v=x/part.0");
+        shell.ok("import slashed lake/slashed");
+        copy("fastparquet-by-v.parquet", "slashed/v=N/A/part.0");
+        copy("fastparquet-by-v.parquet", "linklike/v=a/b=c/part.0");
+        for (String rest : List.of("slashed lake/slashed", "uncut lake/slashed", "linklike lake/linklike")) {
+            shell.fails(ExitCode.INVALID, "import " + rest, "fastparquet", "'/'");
+        }
+        copy("fastparquet-by-v.parquet", "nested/day=1/orders/v=x/part.0");
+        shell.ok("import nested lake/nested");
+        assertThat(shell.rows("scan nested")).containsExactly("1,1,x");
+    }
+
+    @Test
+    void aNewLevelOfFoldersIsNotPassedOverWhenItsFilesAreNamed() throws IOException {
+        save("run=7/levels/day=1/a", "id:long", "{\"id\":1}");
+        shell.ok("import levels lake/run=7/levels");
+        save("run=7/levels/day=2/depot=LHR/a", "id:long", "{\"id\":2}");
+        for (String place : List.of("", "/day=2", "/day=2/depot=LHR", "/day=2/depot=LHR/a.parquet")) {
+            shell.fails(ExitCode.INVALID, "import levels lake/run=7/levels" + place, "unknown column 'depot'");
+        }
+        save("run=7/levels/day=3/a", "id:long", "{\"id\":3}");
+        shell.ok("import levels lake/run=7/levels/day=3/a.parquet");
+        assertThat(shell.rows("scan levels")).containsExactly("1,1", "3,3");
+    }
+
+    @Test
+    void aFileCalledTsvGetsNoCommasUnasked() {
+        shell.ok("table create tabbed a:long b:long");
+        shell.fails(ExitCode.INVALID, "scan tabbed -o tabbed.tsv", "tabs", "--format csv");
+        assertThat(folder.resolve("tabbed.tsv")).doesNotExist();
+        shell.ok("scan tabbed -o tabbed.tsv --format csv");
+    }
+
+    @Test
+    void anImportedKeyThatIsTooLongToWriteCanBeDeleted() throws IOException {
+        String row = "{\"id\":\"" + "k".repeat(70_000) + "\"}";
+        save("lengthy/a", "id:string", row + "{\"id\":\"a\"}");
+        shell.ok("import lengthy lake/lengthy --key id");
+        shell.ok("delete lengthy - --format jsonl", row);
+        assertThat(shell.rows("scan lengthy")).containsExactly("a");
+        shell.ok("compact lengthy --purge");
+        assertThat(shell.rows("scan lengthy")).containsExactly("a");
+    }
+
+    @Test
     void anEncodedUriKeepsItsValues() throws IOException {
         String uri =
                 save("encoded/depot=LHR/a", "id:long", "{\"id\":1}").toUri().toString();

@@ -25,6 +25,15 @@ public enum FileFormat {
         return type;
     }
 
+    /** Input may have any separator, but output has commas. */
+    public static FileFormat ofOutput(String file) {
+        if (file.toLowerCase(Locale.ROOT).endsWith(".tsv")) {
+            throw ErrorCode.INVALID.error("Cannot write '" + file
+                    + "': Tidemark separates values with commas, not tabs. Name it .csv, or add --format csv.");
+        }
+        return ofName(file);
+    }
+
     public static FileFormat ofName(String file) {
         return Arrays.stream(values())
                 .filter(format -> format.endings.stream().anyMatch(file.toLowerCase(Locale.ROOT)::endsWith))

@@ -115,7 +115,7 @@ abstract class ReadingCommand extends TableBoundCommand {
         if (json()) {
             return FileFormat.JSON;
         }
-        return format == null && output != null ? FileFormat.ofName(output.toString()) : format;
+        return format == null && output != null ? FileFormat.ofOutput(output.toString()) : format;
     }
 
     private static Read readAt(String when) {

@@ -47,17 +47,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .untaken(context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
                         .distinct()
                         .toList());
-        for (String file : fresh) {
-            for (PartitionFolder partition :
-                    PathValues.below(Locations.asFolder(location), file).partitions()) {
-                String column = partition.column();
-                if (table.schema().columns().stream()
-                        .noneMatch(known -> known.name().equalsIgnoreCase(column))) {
-                    throw ErrorCode.INVALID.error("Cannot import " + file + ": its path gives the unknown column '"
-                            + column + "'. Add it to the table first, or name the folders below it.");
-                }
-            }
-        }
+        PathLevels.checkBelow(Locations.asFolder(location), table.schema(), fresh);
         return fresh;
     }
 
@@ -84,6 +74,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
             return commit;
         }
+        PathLevels.checkNew(table, offers);
         PathSpellings.check(table, offers);
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(offers, PARALLEL_READS);

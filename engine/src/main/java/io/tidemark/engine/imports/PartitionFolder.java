@@ -55,8 +55,11 @@ public final class PartitionFolder {
                     "this DuckDB writes NULL for the text, but reads it as null. Rename the" + " folder to " + column
                             + "=" + HIVE_NULL + " for null, or to " + column + "=%4EULL for the text.");
         }
-        // fastparquet escapes nothing.
-        return Optional.of((writer.startsWith("fastparquet") ? spelling : unescape(spelling)).getBytes(ISO_8859_1));
+        return Optional.of((escapesNothing(writer) ? spelling : unescape(spelling)).getBytes(ISO_8859_1));
+    }
+
+    static boolean escapesNothing(String writer) {
+        return writer.startsWith("fastparquet");
     }
 
     @Override

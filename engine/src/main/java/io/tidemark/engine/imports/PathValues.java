@@ -61,6 +61,10 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
 
     /** As {@link Values#text} gives a value of this type. Empty for null. */
     public Optional<String> constant(PartitionFolder partition, Type type, FileOutline file) {
+        if (goesOnAfterASlash(partition, file)) {
+            throw refuse("fastparquet does not escape '/', so the value of its folder " + partition
+                    + " seems to go on in the next one. Write the files with pyarrow, which escapes it.");
+        }
         try {
             return partition.value(file.writer()).map(bytes -> {
                 String text = type == Type.Primitive.BINARY
@@ -89,6 +93,27 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
 
     public TidemarkException refuse(String why) {
         return ErrorCode.INVALID.error("Cannot import " + location + ": " + why);
+    }
+
+    /** Joining the folders again could give another value, since a path keeps no empty names. */
+    private boolean goesOnAfterASlash(PartitionFolder partition, FileOutline file) {
+        if (!PartitionFolder.escapesNothing(file.writer())
+                || !file.partitionedBy().contains(partition.column())) {
+            return false;
+        }
+        List<String> names = List.of(location.split("/", -1));
+        for (String name : names.subList(0, names.size() - 1).reversed()) {
+            String column = PartitionFolder.of(name, Locations.isFileUri(location))
+                    .map(PartitionFolder::column)
+                    .orElse("");
+            if (column.equals(partition.column())) {
+                return false;
+            }
+            if (!file.partitionedBy().contains(column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Optional<PartitionFolder> partitionOf(Column column) {

@@ -54,7 +54,7 @@ class PathValuesTest {
         return PathValues.of(location)
                 .bind(
                         Schemas.create(List.of(new ColumnDefinition("v", type, false)), List.of()),
-                        new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of()))
+                        new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of(), List.of()))
                 .constants()
                 .values();
     }

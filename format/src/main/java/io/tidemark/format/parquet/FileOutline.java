@@ -23,13 +23,15 @@ import org.apache.parquet.format.SchemaElement;
  * @param durationUnits by field, what the numbers of a duration count. A column of only nulls has none.
  * @param filled in lower case, the columns that may hold a value
  * @param untyped the fields whose type no table has, so that it could keep only their bytes
+ * @param partitionedBy the columns that its writer says it put into folders
  */
 public record FileOutline(
         List<FileField> fields,
         String writer,
         Map<String, String> durationUnits,
         Set<String> filled,
-        List<String> untyped) {
+        List<String> untyped,
+        List<String> partitionedBy) {
     static FileOutline of(List<FileField> fields, FileMetaData metadata) {
         Set<String> filled = metadata.getRow_groups().stream()
                 .flatMap(group -> group.getColumns().stream())
@@ -47,7 +49,8 @@ public record FileOutline(
                 metadata.getSchema().stream()
                         .filter(FileOutline::hasNoTableType)
                         .map(SchemaElement::getName)
-                        .toList());
+                        .toList(),
+                PandasPartitions.of(metadata));
     }
 
     private static boolean mayHoldValue(ColumnMetaData chunk) {

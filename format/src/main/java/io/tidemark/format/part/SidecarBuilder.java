@@ -43,7 +43,11 @@ final class SidecarBuilder {
     SidecarBuilder(TableSpec table, PartKind kind, List<Column> input) {
         this.input = input;
         if (table.schema().keyed()) {
-            addSection(Sidecar.KEYS, table.schema().keyColumns(), keySet::add, keySet::finish);
+            addSection(
+                    Sidecar.KEYS,
+                    table.schema().keyColumns(),
+                    kind == PartKind.ROWS ? keySet::add : keySet::addDeleted,
+                    keySet::finish);
         }
         for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {
             if (table.hashesRecordKey(index)) {

@@ -17,6 +17,9 @@ public final class KeySetBuilder {
 
     private static final long MAX_BYTES = 1L << 30;
 
+    /** A reader holds a whole block, and written keys can fill this much. */
+    private static final int MAX_BLOCK_BYTES = KeySetFormat.KEYS_PER_BLOCK * KeyLimit.MAX_BYTES;
+
     private final List<byte[]> blocks = new ArrayList<>();
     private final int[] openOffsets = new int[KeySetFormat.KEYS_PER_BLOCK + 1];
     private byte[] openBytes = new byte[64];
@@ -26,7 +29,11 @@ public final class KeySetBuilder {
     private long blockBytes;
 
     public void add(KeyBatch keys) {
-        KeyLimit.check(keys);
+        addDeleted(KeyLimit.check(keys));
+    }
+
+    /** An import can bring longer keys than a write can, and their rows must be deletable. */
+    public void addDeleted(KeyBatch keys) {
         for (int i = 0; i < keys.count(); i++) {
             add(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
         }
@@ -61,6 +68,10 @@ public final class KeySetBuilder {
         if (count == MAX_KEYS || blockBytes + needed > MAX_BYTES) {
             throw ErrorCode.TOO_LARGE.error("Cannot put more than " + MAX_KEYS
                     + " record keys, or 1 GiB of them, in one part. Split the rows into several parts.");
+        }
+        if (needed > MAX_BLOCK_BYTES) {
+            throw ErrorCode.TOO_LARGE.error("Cannot delete neighbouring keys that have over " + (MAX_BLOCK_BYTES >> 20)
+                    + " MiB together. Delete fewer at a time.");
         }
         if (count == hashes.length) {
             hashes = Arrays.copyOf(hashes, count * 2);
