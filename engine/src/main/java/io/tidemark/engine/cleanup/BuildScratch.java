@@ -1,13 +1,11 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.build.SoundPieces;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
-import io.tidemark.timeline.change.Change;
-import io.tidemark.timeline.change.PieceSorted;
-import io.tidemark.timeline.change.SegmentReset;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Rids a running build of the entries of expired files. The pieces that have some are sorted again, and whatever else the
@@ -88,23 +85,13 @@ final class BuildScratch {
                 // A merge that went on would take up the unrecorded outputs of its earlier tasks.
                 index.backfill().segments().values().stream()
                         .filter(segment -> segment.cuts() != null || hasExpiredEntries(halted, segment))
-                        .forEach(segment -> keepCleanPieces(halted, indexId, segment));
+                        .forEach(segment ->
+                                SoundPieces.keep(term, indexId, segment, piece -> !hasExpiredEntries(halted, piece)));
                 retainedWhenClean.put(indexId, retainedFiles(halted, index));
             }
             Garbage.namedBy(term.confirmedState()).forEach(needed::add);
         });
         return written.stream().filter(location -> !needed.contains(location)).toList();
-    }
-
-    /** The records are queued together, so that they mostly share a batch. If some are lost, more is sorted again. */
-    private void keepCleanPieces(TableState state, long indexId, Segment segment) {
-        Stream<Change> clean = segment.pieces().values().stream()
-                .filter(piece -> !hasExpiredEntries(state, piece))
-                .map(piece -> new PieceSorted(indexId, segment.fromId(), piece));
-        Stream.concat(Stream.of(new SegmentReset(indexId, segment.fromId())), clean)
-                .map(change -> term.sequencer().submit(change, Term.PATIENCE))
-                .toList()
-                .forEach(term.scheduler()::await);
     }
 
     private static long retainedFiles(TableState state, Index index) {
