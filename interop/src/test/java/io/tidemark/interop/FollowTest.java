@@ -960,10 +960,16 @@ class FollowTest {
                     .containsExactly("north", "north");
             // A reader takes these in place of the file's values, also to match the deletes.
             for (int commits = 0; commits < 2; commits++) {
-                FileScanTask task = served.newScan().planFiles().iterator().next();
+                FileScanTask task = served.newScan()
+                        .filter(Expressions.lessThan("id", 9))
+                        .planFiles()
+                        .iterator()
+                        .next();
                 assertThat(task.deletes()).hasSize(1);
                 assertThat(PartitionUtil.constantsMap(task)).doesNotContainKey(3);
-                source.newAppend().commit();
+                source.newAppend()
+                        .appendFile(files.data(List.<Object[]>of(new Object[] {9, "c1"})))
+                        .commit();
                 served.refresh();
             }
         }

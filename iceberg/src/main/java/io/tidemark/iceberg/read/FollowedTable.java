@@ -362,9 +362,10 @@ public final class FollowedTable {
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
     private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
+        TableMetadata whole = DroppedSources.restoredIn(metadata);
         TableMetadata seen = itsOwnSchema
-                ? metadata
-                : TableMetadata.buildFrom(metadata)
+                ? whole
+                : TableMetadata.buildFrom(whole)
                         .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
                         .discardChanges()
                         .build();
