@@ -2,7 +2,7 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * here or on another server, adds nothing to these ages.
  */
 final class Sightings {
-    /** Sightings are thinned out until their gaps are about one part in this many of their age. */
-    private static final int PRECISION = 64;
+    /** Sightings are thinned out while their gaps stay under one part in this many of their age. */
+    private static final int PRECISION = 32;
 
     private static final int FEW = 64;
 
@@ -80,15 +80,20 @@ final class Sightings {
         seen.tailMap(to, false).clear();
     }
 
-    /** An instant that loses its sighting goes by the next one, so it only seems younger. */
+    /**
+     * An instant that loses its sighting goes by the next one, so it only seems younger. What counts is the gap that this
+     * leaves, or evenly spaced sightings would each go in turn and none would grow old.
+     */
     private void thin(Duration now) {
-        Duration kept = null;
-        for (Iterator<Duration> times = seen.descendingMap().values().iterator(); times.hasNext(); ) {
-            Duration time = times.next();
-            if (kept != null && kept.minus(time).multipliedBy(PRECISION).compareTo(now.minus(time)) < 0) {
-                times.remove();
+        List<Map.Entry<Long, Duration>> newestFirst =
+                seen.descendingMap().entrySet().stream().map(Map.Entry::copyOf).toList();
+        for (int i = 1, kept = 0; i < newestFirst.size() - 1; i++) {
+            Duration older = newestFirst.get(i + 1).getValue();
+            Duration gap = newestFirst.get(kept).getValue().minus(older);
+            if (gap.multipliedBy(PRECISION).compareTo(now.minus(older)) < 0) {
+                seen.remove(newestFirst.get(i).getKey());
             } else {
-                kept = time;
+                kept = i;
             }
         }
         thinnedSize = seen.size();

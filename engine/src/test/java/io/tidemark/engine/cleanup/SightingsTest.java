@@ -25,6 +25,17 @@ class SightingsTest {
     }
 
     @Test
+    void evenlySpacedInstantsGrowOld() {
+        int last = 1_000;
+        for (long instant = 1; instant <= last; instant++) {
+            clock.sleep(Duration.ofMinutes(5));
+            sightings.add(instant, Duration.ZERO);
+            sightings.agesInMillis();
+        }
+        assertThat(last - sightings.lastOlderThan(Duration.ofDays(1))).isBetween(288L, 302L);
+    }
+
+    @Test
     void anInstantIsAsOldAsTheOldestSightingOfItOrALaterOne() {
         sightings.add(5, Duration.ofMinutes(1));
         sightings.add(9, Duration.ZERO);
