@@ -168,8 +168,8 @@ final class EntryFinder {
         }
 
         @Override
-        public boolean wants(byte[] key, long fileId) {
-            return window.wants(key, fileId);
+        public boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
+            return window.wants(key, fileId, firstPosition, lastPosition);
         }
     }
 }

@@ -51,10 +51,10 @@ final class EntryWindow {
         return inside;
     }
 
-    /** Whether a row of that file could belong here with that key. */
-    boolean wants(byte[] key, long fileId) {
-        return new Entry(key, Address.of(fileId, Integer.MAX_VALUE)).compareTo(after) > 0
-                && underCeiling(new Entry(key, Address.of(fileId, 0)));
+    /** Whether one of those rows of that file could belong here with that key. */
+    boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
+        return new Entry(key, Address.of(fileId, lastPosition)).compareTo(after) > 0
+                && underCeiling(new Entry(key, Address.of(fileId, firstPosition)));
     }
 
     void offer(Entry entry) {

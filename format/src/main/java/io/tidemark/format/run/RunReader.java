@@ -28,14 +28,14 @@ public final class RunReader {
     public interface KeyConsumer {
         void accept(byte[] bytes, int start, int end, long fileId, int position);
 
-        /** As {@link HitConsumer#wants}, for the blocks of this key. */
-        default boolean wants(byte[] key, long fileId) {
+        /** As {@link HitConsumer#wants}, for a block of this key that names no rows of the file but these. */
+        default boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
             return true;
         }
     }
 
     private interface Wanted {
-        boolean test(byte[] key, long fileId);
+        boolean test(byte[] key, long fileId, int firstPosition, int lastPosition);
     }
 
     /** Takes an entry, with its key as a {@link KeyHash} in both layouts. */
@@ -87,7 +87,7 @@ public final class RunReader {
                 layout,
                 run,
                 Span.of(layout, ranges),
-                (key, fileId) -> hits.wants(fileId),
+                (key, fileId, first, last) -> hits.wants(fileId),
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
     }
 
@@ -127,7 +127,7 @@ public final class RunReader {
                 layout,
                 run,
                 List.of(new Span(from, to)),
-                (key, fileId) -> true,
+                (key, fileId, first, last) -> true,
                 (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
     }
 
@@ -264,7 +264,10 @@ public final class RunReader {
             for (int file = starts.fileOf(Math.max(0, Math.min(floor.ordinal(), starts.rows())));
                     file < starts.files() && starts.start(file) <= ceiling.ordinal();
                     file++) {
-                if (run.fileIds()[file] != Run.DROPPED && wanted.test(floor.key(), run.fileIds()[file])) {
+                long start = starts.start(file);
+                int first = (int) Math.min(Math.max(floor.ordinal(), start) - start, Integer.MAX_VALUE);
+                int last = (int) Math.min(ceiling.ordinal() - start, Integer.MAX_VALUE);
+                if (run.fileIds()[file] != Run.DROPPED && wanted.test(floor.key(), run.fileIds()[file], first, last)) {
                     return true;
                 }
             }
