@@ -7,7 +7,9 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
@@ -44,7 +46,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     @Override
     protected final void run(TidemarkClient client, Table table) throws IOException {
-        onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
+        onDurations = units -> announce(client, table, units);
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             parts = upload(store == null ? table.writer() : table.writer(store));
@@ -83,5 +85,16 @@ abstract class UploadingCommand extends CommittingCommand {
         }
         StoreConfig config = client.storeConfig();
         return direct != null || "file".equals(config.main().getScheme()) ? Stores.open(config) : null;
+    }
+
+    private static void announce(TidemarkClient client, Table table, Map<String, String> units) {
+        try {
+            client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
+        } catch (TidemarkException e) {
+            // A server of 0.3.0 has no such route, and a missing table fails the commit.
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.imports.TimeUnits;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.RoundGaps;
@@ -18,6 +19,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Pin;
@@ -96,6 +98,10 @@ public final class Compaction {
     }
 
     private Part putInPlace(Job job, List<DataFile> inputs, Part written, TaskGroup additions, Effort effort) {
+        Map<String, String> units = new TimeUnits(term.node()).notesFor(term.state(), inputs);
+        if (!units.isEmpty()) {
+            term.record(new TableAltered(null, units, List.of()));
+        }
         Part covered = job.await(withLaterIndexes(job, written, additions));
         return gaps.inGap(effort, () -> swap(job, inputs, covered, effort))
                 ? covered

@@ -12,6 +12,7 @@ import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
@@ -24,6 +25,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -32,7 +34,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private static final int PARALLEL_READS = 32;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
 
-    private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits) {}
+    private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits, Set<String> timesOfDay) {}
 
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
     public List<String> filesAt(String place, String name) {
@@ -69,6 +71,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));
         DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
         found.forEach(file -> units.add(file.offer.location(), file.durationUnits));
+        TimeUnits times = times(table);
+        found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
         if (units.added().isEmpty()
                 && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
@@ -94,7 +98,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
      */
     public void holdToUnits(TableState table, Map<String, String> unitsByField) {
         DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
-        units.add("the Parquet file", unitsByField);
+        Map<String, String> durations = new TreeMap<>(unitsByField);
+        durations.values().removeIf(TimesOfDay.IN_UPLOAD::equals);
+        List<String> timesOfDay = unitsByField.keySet().stream()
+                .filter(field -> !durations.containsKey(field))
+                .toList();
+        times(table).checkAdded(table, "the Parquet file", timesOfDay);
+        units.add("the Parquet file", durations);
         declare(table, List.of(), units);
     }
 
@@ -125,6 +135,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         .anyMatch(file ->
                                 file.contains("=") && PathValues.of(file).namesAny(table.schema()))
                 || DurationUnits.anyIn(table.header().properties())
+                || times(table).anyOdd(table)
                 || !context.parquet()
                         .outlineOf(files.getFirst())
                         .durationUnits()
@@ -153,7 +164,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         + column.name() + "'. Put the file itself there.");
             }
         }
-        return new Found(new SharedInspection.Offer(real, binding), file.durationUnits());
+        return new Found(
+                new SharedInspection.Offer(real, binding),
+                file.durationUnits(),
+                TimesOfDay.unitsIn(file).keySet());
+    }
+
+    private TimeUnits times(TableState table) {
+        return server.reader(table).timeUnits();
     }
 
     private void declare(TableState table, List<ParquetSource> sources, DurationUnits units) {

@@ -74,6 +74,13 @@ final class CoveredRows {
         return rows.iterator();
     }
 
+    /** The same, for an answer that goes on from an address. */
+    Iterator<Row> withoutKeys(List<Entry> entries) {
+        List<Row> rows = new ArrayList<>(entries.size());
+        of(entries).forEachRemaining(row -> rows.add(new Row(row.address(), row.values())));
+        return rows.iterator();
+    }
+
     private List<Object[]> decodeAndOffer(List<Suspect> rows) {
         List<Object[]> values = new ArrayList<>(rows.size());
         List<Suspect> keyed = new ArrayList<>();

@@ -1,7 +1,9 @@
 package io.tidemark.engine.lookup;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ final class OrderedLookup implements ReadAhead.Reads {
 
     private static final int FIRST_BLOCKS = 32;
     private static final int ROWS_PER_BLOCK = 256;
+    private static final int BLOCKS_OF_A_WINDOW = 1024;
     private static final int MOST_BLOCKS = 4096;
 
     private final EntryFinder finder;
@@ -42,6 +45,20 @@ final class OrderedLookup implements ReadAhead.Reads {
         this.searchedThrough = after;
         this.windowBytes = Math.min(WINDOW_BYTES, WINDOW_BYTES_PER_SMALL_RUN_ROW * smallRunRows);
         this.blocks = (int) Math.min(FIRST_BLOCKS, 2 + batches.limit() / ROWS_PER_BLOCK);
+    }
+
+    /**
+     * Gives the rows after an address in address order instead, which needs all their entries at once. Call it before
+     * any row is taken. Returns false if the entries fill more than a window, and this is then of no more use.
+     */
+    boolean sortByAddress(long after) {
+        blocks = BLOCKS_OF_A_WINDOW;
+        nextWindow(Objects.requireNonNull(searchedThrough));
+        entries = entries.stream()
+                .filter(entry -> entry.address() > after)
+                .sorted(Comparator.comparingLong(Entry::address))
+                .toList();
+        return searchedThrough == null;
     }
 
     @Override

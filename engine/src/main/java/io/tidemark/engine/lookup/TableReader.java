@@ -3,6 +3,8 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.TimeUnits;
+import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
@@ -24,10 +26,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -59,6 +63,7 @@ public final class TableReader {
     private final TableSource source;
     private final Recovery recovery;
     private final TableViews views;
+    private final TimeUnits timeUnits;
     private final CacheWarmer warmth;
     private final long smallRunRows;
     private final long mostTailKeys;
@@ -73,6 +78,7 @@ public final class TableReader {
         this.readers = Readers.of(context);
 
         this.source = source;
+        this.timeUnits = new TimeUnits(context);
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
         this.warmth = new CacheWarmer(readers, context.settings().smallRunRows());
@@ -131,7 +137,8 @@ public final class TableReader {
                         index.name(),
                         _ -> Condition.equalTo(value),
                         null,
-                        rehearsed(index.spec()).withLimit(1))) {
+                        rehearsed(index.spec()).withLimit(1),
+                        (_, _) -> {})) {
                     var unused = answer.hasNext();
                 }
             }
@@ -176,10 +183,15 @@ public final class TableReader {
         return source;
     }
 
+    public TimeUnits timeUnits() {
+        return timeUnits;
+    }
+
     public Answer scan(ReadOptions options) {
         TableState state = source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = columns(state.schema(), options);
+        timeUnits.checkRead(state, start.instant(), columns.stream());
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
         return new Answer(
@@ -209,18 +221,28 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
-        return begin(indexName, condition, files, options);
+        return begin(indexName, condition, files, options, this::checkUnits);
+    }
+
+    private void checkUnits(TableState state, Question question) {
+        timeUnits.checkRead(
+                state,
+                question.start().instant(),
+                Stream.concat(question.columns().stream(), question.index().columns().stream()));
     }
 
     private Answer begin(
             String indexName,
             Function<List<Column>, Condition> condition,
             @Nullable LongPredicate files,
-            ReadOptions options) {
+            ReadOptions options,
+            BiConsumer<TableState, Question> check) {
         KeptFetches fetches = new KeptFetches(readers);
-        return new SpeculativeLookup(
-                        source,
-                        state -> answer(state, question(state, indexName, condition, files, options), options, fetches))
+        return new SpeculativeLookup(source, state -> {
+                    Question question = question(state, indexName, condition, files, options);
+                    check.accept(state, question);
+                    return answer(state, question, options, fetches);
+                })
                 .answer(known -> cheapToLose(question(known, indexName, condition, files, options)));
     }
 
@@ -323,6 +345,12 @@ public final class TableReader {
         if (place.lastKey() != null) {
             return inIndexOrder(question, view, place.lastEntry(view, index), limit, fetches, room, trace);
         }
+        if (index.covering()
+                && !question.takenWhole()
+                && CoveredRows.possible(index, view.state().schema(), question.columns())
+                && coveredByAddress(question, view, after, limit, trace) instanceof Iterator<Row> covered) {
+            return covered;
+        }
         CandidateFinder finder = finder(view, question, trace);
         if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
             RowFetcher fetcher = fetcher(view, question, fetches, room, trace);
@@ -388,6 +416,25 @@ public final class TableReader {
                 after,
                 smallRunRows);
         return new ReadAhead(readers.scheduler(), room.frugal() ? 0 : Batches.AHEAD, lookup);
+    }
+
+    /** Null if there are too many entries to sort. */
+    private @Nullable Iterator<Row> coveredByAddress(
+            Question question, TableView view, long after, long limit, ReadTrace trace) {
+        Index index = ready(view.state().index(question.index().id()));
+        OrderedLookup lookup = new OrderedLookup(
+                new EntryFinder(view, index, question.ranges(), question.files(), trace),
+                new CoveredRows(view, index.spec(), question.columns())::withoutKeys,
+                Batches.withNoFetch(limit),
+                trace,
+                new Entry(new byte[0], Address.BEFORE_ALL),
+                smallRunRows);
+        if (!lookup.sortByAddress(after)) {
+            trace.note(() -> "There are too many entries to sort by address, so the rows are fetched");
+            return null;
+        }
+        trace.note(() -> "The index has all the columns, so no row is fetched");
+        return new ReadAhead(readers.scheduler(), 0, lookup);
     }
 
     private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,44 @@ class EntryLookupTest {
         assertThat(postcodes.equals(postcodes.stream().sorted().toList())).isTrue();
         assertThat(byId(seen).equals(byId(table.modelAt(answer.instant())))).isTrue();
         assertThat(answer.stats().dataReads() == 0).isEqualTo(index.equals("covering"));
+    }
+
+    @Test
+    void aLatePageOfOneFrequentValueDoesNotReadTheEarlierOnesAgain() {
+        table.firstImport(List.of(frequent()), _ -> frequent());
+        Condition value = Condition.equalTo(new Object[] {"P"});
+        Answer most = reader.lookup("by_postcode", _ -> value, IN_ORDER.withLimit(299_990));
+        assertThat(drain(most)).hasSize(299_990);
+
+        Answer rest = reader.lookup(
+                "by_postcode", _ -> value, IN_ORDER.withAfter(most.nextPage().orElseThrow()));
+        assertThat(drain(rest).stream().map(List::getLast))
+                .isEqualTo(LongStream.range(299_990, 300_000).boxed().toList());
+        assertThat(rest.stats().indexReads()).isLessThanOrEqualTo(2);
+    }
+
+    private static List<Object[]> frequent() {
+        return LongStream.range(0, 300_000)
+                .mapToObj(i -> new Object[] {"id" + i, "P", i})
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 90_000})
+    void aCoveredLookupInAddressOrderReadsDataOnlyIfItIsLarge(int count) {
+        table.createIndex("covering", "postcode", "version");
+        table.upsert(rows(0, count, 0));
+        table.upsert(rows(10, 20, 1));
+        ReadOptions byAddress = LATEST.withOrder(ReadOptions.Order.ADDRESS);
+
+        Answer first = reader.lookup("covering", _ -> ALL, byAddress.withLimit(100));
+        List<List<Object>> seen = drain(first);
+        Answer rest = reader.lookup(
+                "covering", _ -> ALL, byAddress.withAfter(first.nextPage().orElseThrow()));
+        seen.addAll(drain(rest));
+
+        assertThat(seen.equals(drain(reader.scan(LATEST)))).isTrue();
+        assertThat(first.stats().dataReads() + rest.stats().dataReads() == 0).isEqualTo(count == 3_000);
     }
 
     @Test

@@ -9,7 +9,9 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.MemoryStore;
@@ -20,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -37,7 +40,7 @@ public final class RowInput {
         this(scheduler, units -> {});
     }
 
-    /** @param onDurations gets the units of a Parquet file that has durations before any row is read, and may refuse it */
+    /** @param onDurations gets the units of a Parquet file that has durations or times of day before any row is read, and may refuse it */
     public RowInput(Scheduler scheduler, Consumer<Map<String, String>> onDurations) {
         this.scheduler = scheduler;
         this.onDurations = onDurations;
@@ -78,8 +81,9 @@ public final class RowInput {
         Iterator<Object[]> rows = blamingInput(() -> files.open(
                         files.inspectTrustingText(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
                 .rows(columns, memory));
-        Map<String, String> units =
-                blamingInput(() -> files.outlineOf(location)).durationUnits();
+        FileOutline outline = blamingInput(() -> files.outlineOf(location));
+        Map<String, String> units = new TreeMap<>(outline.durationUnits());
+        TimesOfDay.unitsIn(outline).keySet().forEach(field -> units.put(field, TimesOfDay.IN_UPLOAD));
         if (!units.isEmpty()) {
             onDurations.accept(units);
         }

@@ -290,7 +290,7 @@ paths:
               properties:
                 units:
                   type: object
-                  additionalProperties: {type: string, enum: [seconds, milliseconds, microseconds, nanoseconds]}
+                  additionalProperties: {type: string, enum: [seconds, milliseconds, microseconds, nanoseconds, time of day]}
       responses:
         "200":
           description: The table has these units
