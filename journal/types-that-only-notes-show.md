@@ -10,9 +10,6 @@ Outside tests of imports and a review of known bugs found these. The tests are i
   GeoParquet's note, which we missed at first.
 - **A folder's widest type** depended on the order of its files, because only three widenings were known.
 
-## Still open: times of day that 0.1.0 imported
-
-Those files keep their own unit. Converting on read would make rows disagree with their index entries, and with older nodes. Failing on each such file would close tables that have one unit and are right.
-A fix must compare the units of all of a table's old files, and rebuild its indexes. That was not tried. Importing the files into a new table mends them.
+Times of day that 0.1.0 imported were [dealt with later](old-times-of-day-mixed-their-units.md).
 
 **Cost** (by reading, not timed). A commit of `files` reads one more footer, and a file with an interval, variant or geometry gives no new table.

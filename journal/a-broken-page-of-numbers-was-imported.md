@@ -1,0 +1,13 @@
+# A broken page of numbers was imported
+
+**Found.** An outside test of imports: the commit passed, and every scan then failed with the file's name.
+
+**Cause.** Only columns that statistics cannot vouch for were read.
+
+**Fix.** An import or append reads every page of a file of up to 4 MiB.
+
+**Cost.** Such a file is decoded whole at its commit. Above 256 KiB that takes one more request for each chunk that was not read before. Not timed.
+
+**Test.** `InspectTest.aPageOfNumbersThatCannotBeReadIsRefused`.
+
+**Left.** A larger file still gets in, because an import in place would otherwise read the whole table first. Reading the page is an error that names the file.

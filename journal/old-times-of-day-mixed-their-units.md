@@ -1,0 +1,15 @@
+# Times of day from 0.1.0 mixed their units
+
+**Found.** An outside test of upgrades: one o'clock was 3,600,000,000 in one row and a thousand times that in the next.
+
+**Cause.** Release 0.1.0 took each file's number as it was, and later releases make it microseconds. Index entries hold the old numbers, so reads cannot convert them.
+
+**Fix.** `TimeUnits` reads the old files' footers once for each loaded table, and later only those of new imports. A read that needs a column of several units is refused, from the instant that mixed
+them. Imports and uploads that would mix them are refused. Compaction leaves only numbers, so it first notes its inputs' units in table properties, which every release can read.
+
+**Cost.** For a table with files from 0.1.0, the first read on a server reads up to 64 footers, and all the old ones if those have a time of day. Other tables pay one pass over their files in memory.
+An upload of Parquet with times of day makes one more request.
+
+**Test.** `TimeUnitsTest`.
+
+**Left.** Files that an earlier release has already compacted show no unit. In a table of over 64 old files, times that lie in none of the 64 sampled are not noticed.
