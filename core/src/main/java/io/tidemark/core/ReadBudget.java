@@ -1,6 +1,9 @@
 package io.tidemark.core;
 
 import java.lang.ref.Cleaner;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,6 +23,9 @@ public final class ReadBudget {
     private final long heapBytes;
     private final AtomicLong drawnByAll = new AtomicLong();
 
+    /** Weak, so that a room that is dropped can still be collected. */
+    private final Map<Account, WeakReference<ReadRoom>> holders = new ConcurrentHashMap<>();
+
     public ReadBudget(long heapBytes) {
         this.heapBytes = heapBytes;
     }
@@ -32,6 +38,23 @@ public final class ReadBudget {
     /** For a read that takes only what its next rows need. Eager ones leave some for it. */
     public ReadRoom frugal() {
         return new ReadRoom(new Account(heapBytes / 8 * 3), true);
+    }
+
+    /** For what is in memory already, and so cannot be refused. */
+    public ReadRoom holding(long bytes) {
+        ReadRoom room = new ReadRoom(new Account(Long.MAX_VALUE / 2), true);
+        room.take(bytes);
+        return room;
+    }
+
+    /** For a read that was refused. Each that holds memory and {@linkplain ReadRoom#whenAskedToMakeWay can do without} is asked. */
+    public void askToMakeWay() {
+        for (WeakReference<ReadRoom> holder : holders.values()) {
+            ReadRoom room = holder.get();
+            if (room != null) {
+                room.askToMakeWay();
+            }
+        }
     }
 
     public long drawnBytes() {
@@ -62,6 +85,9 @@ public final class ReadBudget {
                         ErrorCode.UNAVAILABLE,
                         "This server is overloaded: other reads hold its memory. Try again, or use another server.");
             }
+            if (drawn == 0) {
+                holders.put(this, new WeakReference<>(room));
+            }
             drawn += more;
             if (!watched) {
                 watched = true;
@@ -77,6 +103,9 @@ public final class ReadBudget {
             if (bytes != 0) {
                 drawn += bytes;
                 drawnByAll.addAndGet(bytes);
+                if (drawn == 0) {
+                    holders.remove(this);
+                }
             }
         }
     }

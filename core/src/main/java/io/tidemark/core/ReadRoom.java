@@ -13,6 +13,7 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     private final ReadRoom whole;
     private final @Nullable ReadRoom parent;
     private final long mostOwn;
+    private volatile Runnable makeWay = () -> {};
 
     // Guarded by the whole.
     private long own;
@@ -43,6 +44,16 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     /** Whether memory is short, so that nothing should be read ahead. */
     public boolean frugal() {
         return frugal;
+    }
+
+    /** @param action runs on the thread of a read that found no room, and must not wait */
+    public ReadRoom whenAskedToMakeWay(Runnable action) {
+        makeWay = action;
+        return this;
+    }
+
+    void askToMakeWay() {
+        makeWay.run();
     }
 
     public ReadRoom part() {
@@ -82,6 +93,12 @@ public final class ReadRoom implements Allowance, AutoCloseable {
             }
             add(bytes);
             own += bytes;
+        }
+    }
+
+    public long bytesWithParts() {
+        synchronized (whole) {
+            return withParts;
         }
     }
 

@@ -94,6 +94,11 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
         return trace.lines();
     }
 
+    /** @param action is run, on another thread, if other reads need the memory of a large row that is not being passed on */
+    public void whenStuckOnALargeRow(Runnable action) {
+        source.whenStuckOnALargeRow(action);
+    }
+
     /** Reads that are under way end by themselves, and no more begin. */
     @Override
     public void close() {

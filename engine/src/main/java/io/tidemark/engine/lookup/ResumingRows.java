@@ -8,14 +8,18 @@ import io.tidemark.core.ReadBudget;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an answer. If cleanup takes an object from under it, it goes on after its last row with a fresh state. If memory
- * is short, it gives back all that it holds before it waits, and then goes on with as little as it can.
+ * is short, it gives back all that it holds before it waits, and then goes on with as little as it can. Between two
+ * rows it does the same for another read that is short, so a slow client keeps no memory from others.
  */
 final class ResumingRows extends Lookahead<Row> {
     /** Each attempt needs a new cleanup to have hit it, so this many in a row mean something else is wrong. */
@@ -27,6 +31,16 @@ final class ResumingRows extends Lookahead<Row> {
     private static final Duration PATIENCE_ONCE_BEGUN = Duration.ofSeconds(60);
     private static final int LONGEST_PAUSE_MILLIS = 200;
 
+    /** A read that already takes as little as it can makes way once nobody has asked for a row for this long. */
+    private static final Duration STALLED_AFTER = Duration.ofMillis(100);
+
+    /** The last row stays in memory until it is sent, with its encoding. */
+    private static final long COPIES_OF_A_ROW = 4;
+
+    private static final long LARGE_ROW_BYTES = 8 << 20;
+
+    private record Sighting(long rowsRead, long nanos) {}
+
     interface Query {
         Iterator<Row> rowsAfter(TableState state, PageToken place, ReadRoom room);
     }
@@ -35,10 +49,18 @@ final class ResumingRows extends Lookahead<Row> {
     private final Recovery recovery;
     private final Query query;
     private final PageToken start;
+
+    /** Held while a row is read. Other reads only try it. */
+    private final Lock reading = new ReentrantLock();
+
+    private long rowsRead;
+    private @Nullable Sighting sighting;
     private TableState state;
     private @Nullable Row last;
     private @Nullable Iterator<Row> rows;
-    private ReadRoom room = ReadBudget.OF_PROCESS.eager();
+    private volatile ReadRoom room = newRoom(false);
+    private volatile @Nullable ReadRoom rowInUse;
+    private volatile Runnable stuck = () -> {};
 
     ResumingRows(Scheduler scheduler, Recovery recovery, Query query, TableState state, PageToken start) {
         this.scheduler = scheduler;
@@ -51,24 +73,76 @@ final class ResumingRows extends Lookahead<Row> {
     @Override
     protected @Nullable Row read() {
         Row row = null;
+        reading.lock();
         try {
+            rowsRead++;
+            releaseRow();
             row = readPatiently();
             return row;
         } finally {
             if (row == null) {
                 close();
             }
+            reading.unlock();
         }
     }
 
     void close() {
         rows = null;
         room.close();
+        releaseRow();
+    }
+
+    private void releaseRow() {
+        if (rowInUse instanceof ReadRoom held) {
+            held.close();
+            rowInUse = null;
+        }
     }
 
     private void startAgain(boolean frugally) {
         close();
-        room = frugally ? ReadBudget.OF_PROCESS.frugal() : ReadBudget.OF_PROCESS.eager();
+        room = newRoom(frugally);
+    }
+
+    private ReadRoom newRoom(boolean frugal) {
+        return (frugal ? ReadBudget.OF_PROCESS.frugal() : ReadBudget.OF_PROCESS.eager())
+                .whenAskedToMakeWay(this::makeWay);
+    }
+
+    /** @param action is run if others need what a row holds that its taker is stuck on */
+    void whenStuckOnALargeRow(Runnable action) {
+        stuck = action;
+    }
+
+    private void makeWay() {
+        if (!reading.tryLock()) {
+            return;
+        }
+        boolean holdsMuch;
+        try {
+            long rowBytes = last == null ? 0 : COPIES_OF_A_ROW * RowSize.of(last.values());
+            boolean stalled = stalled();
+            if (rows != null && rowBytes < room.bytesWithParts() && (stalled || !room.frugal())) {
+                ReadRoom ofRow = ReadBudget.OF_PROCESS.holding(rowBytes).whenAskedToMakeWay(this::makeWay);
+                startAgain(true);
+                rowInUse = ofRow;
+            }
+            holdsMuch = stalled && rowBytes > LARGE_ROW_BYTES;
+        } finally {
+            reading.unlock();
+        }
+        if (holdsMuch) {
+            stuck.run();
+        }
+    }
+
+    /** It is timed only from when others ask, which spares each row a look at the clock. */
+    private boolean stalled() {
+        if (sighting == null || sighting.rowsRead() != rowsRead) {
+            sighting = new Sighting(rowsRead, scheduler.nanoTime());
+        }
+        return scheduler.since(sighting.nanos()).compareTo(STALLED_AFTER) >= 0;
     }
 
     private @Nullable Row readPatiently() {
@@ -88,6 +162,7 @@ final class ResumingRows extends Lookahead<Row> {
                 boolean wasFrugal = room.frugal();
                 startAgain(true);
                 if (wasFrugal) {
+                    ReadBudget.OF_PROCESS.askToMakeWay();
                     // Answers that ran out together must not come back together.
                     scheduler.sleep(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
                     scheduler.betweenSteps();

@@ -169,6 +169,11 @@ public final class Exchange {
         ticket.release(pool);
     }
 
+    /** Closes the connection if the request has long been waiting for its client. Any thread may call it. */
+    public void cutIfStalled() {
+        Admission.cutSlowest(List.of(ticket));
+    }
+
     public long bytesStreamed() {
         return reply.totalBytes();
     }
