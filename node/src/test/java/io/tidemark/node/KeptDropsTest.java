@@ -54,6 +54,24 @@ class KeptDropsTest {
     }
 
     @Test
+    void theRowsCanBeReadBackThoughTheTailIsLongerThanAServerHolds() {
+        create("");
+        table.delete("").ok();
+        String id = create("");
+        table.write("n\n1\n2\n3\n1\n4\n");
+        table.erase("n\n2\n3\n");
+        table.write("n\n3\n5\n");
+        table.write("n\n4\n");
+        table.erase("n\n5\n");
+        table.delete("").ok();
+
+        for (String keys : List.of("1", "11")) {
+            Api small = cluster.start("server", "--set=tail_heap_keys=" + keys).table("t");
+            assertThat(small.get("/dropped/rows?id=" + id).column("n")).containsExactly("1", "3", "4");
+        }
+    }
+
+    @Test
     void nothingIsKeptOfAFirstDropOrOfOneThatNamesItsTableOrPastThePeriodOfErasure() {
         String first = create("");
         table.write("n\n1\n");

@@ -3,7 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.DropsByName;
 import io.tidemark.engine.lookup.Answer;
-import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.DroppedRows;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
@@ -41,7 +41,7 @@ record DroppedRoutes(DropsByName drops, Scheduler scheduler) {
         RowReply reply = new RowReply(exchange, scheduler);
         TableState dropped = drops.state(Paths.table(exchange), exchange.requiredQuery("id"));
         ReadMemory.reserveScan(exchange, dropped, reply.format());
-        try (Answer answer = drops.reader(dropped).scan(ReadOptions.LATEST)) {
+        try (Answer answer = DroppedRows.scan(drops.reader(dropped))) {
             reply.send(answer, false, false);
         }
     }
