@@ -114,6 +114,27 @@ class RepeatedRequestsTest {
         table.post("/commits", loads.getFirst()).ok();
     }
 
+    @Test
+    void aRetryIsNoLateCopyIfItsFirstCopyWasLetIn() throws IOException {
+        table.write("n\n1\n");
+        Path file = Files.write(
+                cluster.lake().resolve("a.parquet"),
+                table.with("Accept", Api.PARQUET).get("/rows").response().body());
+        String load = "{'request_id': 'a', 'files': ['" + file.toUri() + "']}";
+        table.post("/commits", load).ok();
+        table.delete("").ok();
+        create();
+        // To the retry, a first copy that stopped at its file looks like one that is still loading it.
+        Path aside = Files.move(file, file.resolveSibling("aside"));
+        assertThat(table.post("/commits", load).invalid()).doesNotContain("late copy");
+        Files.move(aside, file);
+        table.write("n\n2\n");
+
+        cluster.start("server").table("t").post("/commits", load).ok();
+
+        assertThat(table.get("/rows").column("n")).containsExactlyInAnyOrder("1", "2");
+    }
+
     private Api create() {
         return api.createTable("t", "'key': ['n']", "n int");
     }

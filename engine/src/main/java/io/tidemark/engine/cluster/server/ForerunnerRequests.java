@@ -5,6 +5,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.Committed;
@@ -13,20 +14,25 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Receipts;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.pcollections.TreePMap;
 
 /**
  * The request ids of a dropped table, which outlive it by a day. A commit of files names no table, so a late copy of one could
  * replace rows in the next table of the name.
  *
- * <pre>catalog/@requests/NAME/ID-MILLIS = envelope("TMFR", 1, smile(ledger)), of use until that time</pre>
+ * <pre>catalog/@requests/NAME/ID-MILLIS = envelope("TMFR", 1, smile(ledger)), of use until that time
+ * catalog/@requests/NAME/ID-DIGEST.verdict-MILLIS = envelope("TMFV", 1, 1 if the table of this id lets that request in, else 0)</pre>
  */
 record ForerunnerRequests(NodeContext node) {
     private static final String FOLDER = "catalog/@requests/";
     private static final Envelope FORMAT = new Envelope("TMFR", 1);
+    private static final Envelope VERDICT_FORMAT = new Envelope("TMFV", 1);
+    private static final String VERDICT = ".verdict-";
 
     /** Servers come back to a dropped table for nearly two days. */
     private static final Duration KEPT = Duration.ofDays(1);
@@ -62,20 +68,36 @@ record ForerunnerRequests(NodeContext node) {
         if (!table.known().schema().keyed()) {
             return;
         }
-        List<Ledger> earlier = before(table.known()).stream()
+        List<Saved> earlier = before(table.known()).stream()
                 .filter(saved -> !isOld(saved.location()))
-                .map(Saved::ledger)
                 .toList();
-        if (earlier.stream().noneMatch(ledger -> knows(ledger, requestId))) {
+        OptionalLong knownUntil = earlier.stream()
+                .filter(saved -> knows(saved.ledger(), requestId))
+                .mapToLong(saved -> until(saved.location()))
+                .max();
+        if (knownUntil.isEmpty()) {
             return;
         }
         TableState now = table.fresh();
-        if (!Committed.neverWritten(now)
-                && earlier.stream().noneMatch(ledger -> now.ledger().recent().sharesANameWith(ledger.recent()))) {
+        if (earlier.stream()
+                        .noneMatch(saved -> now.ledger()
+                                .recent()
+                                .sharesANameWith(saved.ledger().recent()))
+                && !letsIn(now, requestId, knownUntil.getAsLong())) {
             throw ErrorCode.INVALID.error(
                     "Invalid request_id '" + requestId + "': a dropped table of this name committed it, so this may be"
                             + " a late copy that would replace newer rows. If it is not, give another id or send Tidemark-Seen.");
         }
+    }
+
+    /** The first copy to get here decides for all, or a retry could be refused while that copy loads and then commits. */
+    private boolean letsIn(TableState table, String requestId, long untilMillis) {
+        byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
+        KeyDigest digest = KeyDigest.of(id, 0, id.length);
+        String location = prefix(table) + "%016x%016x".formatted(digest.high(), digest.low()) + VERDICT + untilMillis;
+        byte verdict = (byte) (Committed.neverWritten(table) ? 1 : 0);
+        node.store().putIfAbsent(location, VERDICT_FORMAT.seal(new byte[] {verdict}));
+        return VERDICT_FORMAT.open(node.store().get(location), location).get() == 1;
     }
 
     /** They were saved before this table was made, so they are read once. */
@@ -85,6 +107,7 @@ record ForerunnerRequests(NodeContext node) {
                         new Key(table.paths()),
                         () -> saved(table.name()).stream()
                                 .filter(location -> !location.startsWith(prefix(table)) && !isOld(location))
+                                .filter(location -> !location.contains(VERDICT))
                                 .flatMap(location -> read(location).stream())
                                 .toList(),
                         all -> all.stream().mapToLong(Saved::bytes).sum());
@@ -108,8 +131,11 @@ record ForerunnerRequests(NodeContext node) {
     }
 
     private boolean isOld(String location) {
-        return Long.parseLong(location.substring(location.lastIndexOf('-') + 1))
-                <= node.scheduler().nowMillis();
+        return until(location) <= node.scheduler().nowMillis();
+    }
+
+    private static long until(String location) {
+        return Long.parseLong(location.substring(location.lastIndexOf('-') + 1));
     }
 
     private static String prefix(TableState table) {
