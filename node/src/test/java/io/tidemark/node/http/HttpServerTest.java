@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -56,11 +57,15 @@ class HttpServerTest {
 
     private final Semaphore entered = new Semaphore(0);
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+    private final AtomicInteger errorsMade = new AtomicInteger();
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
             8 * MEMORY_BUDGET,
-            ErrorStyle.API,
+            (error, method, path, headers) -> {
+                errorsMade.incrementAndGet();
+                return ErrorStyle.API.reply(error, method, path, headers);
+            },
             new SimpleMeterRegistry());
     private final String url = "http://127.0.0.1:" + server.port();
 
@@ -157,6 +162,20 @@ class HttpServerTest {
         assertError(get("/fail?after=" + "1".repeat(20_000)), 413, "too_large");
         assertThat(raw("GET /fail?after=%zz HTTP/1.1", "Host: localhost")).contains(" 400 ", "\"invalid\"");
         assertThat(raw("GET /%zz HTTP/1.1", "Host: localhost")).contains(" 400 ", "\"invalid\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"POST /ec", "POST /echo/a HTTP/1.1\r\nHost: localhost\r\nCont"})
+    void noErrorIsMadeForClientsThatLeaveWithinTheirRequestsHead(String half) throws Exception {
+        for (int i = 0; i < 50; i++) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+                socket.getOutputStream().write(half.getBytes(StandardCharsets.UTF_8));
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+            }
+        }
+
+        assertThat(errorsMade).hasValue(0);
     }
 
     @Test
