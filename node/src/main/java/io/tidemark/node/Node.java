@@ -8,6 +8,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.identity.StaleProofs;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -219,6 +220,7 @@ public final class Node implements AutoCloseable {
             reserve.fill();
             Lifetime serving = new Lifetime(scheduler);
             stops.push(serving::end);
+            StaleProofs.sweepDuring(serving, cluster, scheduler);
             StagedTables staged = new StagedTables(direct, scheduler);
             // Not at once, since its first round may have a long listing.
             scheduler.after(
