@@ -21,11 +21,15 @@ final class LossCheck {
     /** Longer than the silence before a takeover, so that the long listing falls into that wait. */
     private static final Duration LISTING_INTERVAL = Duration.ofSeconds(3);
 
+    /** One round of watching a sequencer that is silent, with its waits for the ping and the witness. */
+    private static final Duration LONGEST_STEP = Duration.ofSeconds(3);
+
     private final TableLog log;
     private final Scheduler scheduler;
     private final AtomicLong mustReach = new AtomicLong();
     private volatile @Nullable Long endSeenNanos;
     private volatile @Nullable Long listedNanos;
+    private volatile @Nullable Long inStepNanos;
 
     LossCheck(TableLog log, Scheduler scheduler) {
         this.log = log;
@@ -44,15 +48,36 @@ final class LossCheck {
         scheduler.await(witnessed);
     }
 
-    /** The listing also finds a hole among slots that have no witness. */
-    void beforeFencing() {
+    /**
+     * The listing also finds a hole among slots that have no witness. Returns false if it did without the witness, which it
+     * does only while {@link #inStep}, and only if the log's store may work while the witness's is away.
+     */
+    boolean beforeFencing() {
         long startNanos = scheduler.nanoTime();
         CompletableFuture<?> witnessed = scheduler.start(this::askWitness);
         if (!isWithin(listedNanos, LISTING_INTERVAL)) {
             listSlots();
             listedNanos = startNanos;
         }
+        if (inStep()
+                && !log.witness().sharesStoreWith(TableLog.FOLDER)
+                && (!scheduler.awaitDone(witnessed, WITNESS_WAIT) || witnessed.isCompletedExceptionally())) {
+            return false;
+        }
         scheduler.await(witnessed);
+        return true;
+    }
+
+    /**
+     * Whether this reader has followed the log with no pause since a sequencer or the witness told it of the end. It can then
+     * only have missed what was lost as soon as it was written.
+     */
+    boolean inStep() {
+        return isWithin(inStepNanos, LONGEST_STEP);
+    }
+
+    void noteInStep() {
+        inStepNanos = scheduler.nanoTime();
     }
 
     void beforeReading(Head known) {

@@ -122,15 +122,20 @@ public final class Timeline {
         if (head.state().instant() < instant) {
             fresh();
         }
+        losses.noteInStep();
     }
 
     /** As {@link #fresh}, but also makes sure that the end found is not a hole left by a lost slot. */
     public Head freshAndWhole() {
-        losses.beforeFencing();
+        boolean witnessed = losses.beforeFencing();
         Head end = fresh();
         if (log.exists(end.slot() + 2) && fresh().slot() == end.slot()) {
             throw log.missingSlot(end.slot() + 1);
         }
+        if (!witnessed && !losses.inStep()) {
+            return freshAndWhole();
+        }
+        losses.noteInStep();
         return head;
     }
 

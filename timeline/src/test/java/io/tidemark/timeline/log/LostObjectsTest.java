@@ -16,6 +16,7 @@ import io.tidemark.timeline.Fixtures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -118,6 +119,40 @@ class LostObjectsTest {
 
         assertMisses(slot(3), behind::freshAndWhole);
         assertMisses(slot(3), behind::fresh);
+    }
+
+    @Test
+    void onlyAServerThatHasKeptInStepTakesOverWithoutTheWitnessOfASeparateLogStore() {
+        AtomicBoolean mainIsAway = new AtomicBoolean();
+        Sequencer sequencer = lead(store);
+        Timeline follower = follower(new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> list(String folder, int limit) {
+                if (folder.startsWith(WITNESS) && mainIsAway.get()) {
+                    throw ErrorCode.UNAVAILABLE.error("The main store is away");
+                }
+                return inner.list(folder, limit);
+            }
+
+            @Override
+            public String uriOf(String location) {
+                return (location.startsWith("log/") ? "logs:" : "main:") + location;
+            }
+        });
+        follower.reach(record(sequencer, "a"));
+        mainIsAway.set(true);
+
+        for (int round = 0; round < 5; round++) {
+            pause();
+            assertThat(follower.freshAndWhole().slot()).isEqualTo(3);
+        }
+
+        record(sequencer, "b");
+        store.delete(List.of(slot(4)));
+        nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+        assertThatThrownBy(follower::freshAndWhole).hasMessageContaining("away");
+        mainIsAway.set(false);
+        assertMisses(slot(4), follower::freshAndWhole);
     }
 
     @Test
