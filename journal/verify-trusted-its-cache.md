@@ -4,6 +4,8 @@
 
 **Fix.** The passes over entries and data use `Readers.afresh`, which has an empty cache and goes past the disk caches.
 
+A tester then showed the same with a lost delete log, which our first fix had left to the cache. Deletes are now read afresh too.
+
 **Cost.** Each survey reads its footers and directories again. Not timed.
 
-**Test.** `LargeVerificationTest.aCacheDoesNotStandInForALostRun`.
+**Test.** `LargeVerificationTest.aCacheDoesNotStandInForALostRun` and `aCacheDoesNotStandInForALostDeleteLog`.

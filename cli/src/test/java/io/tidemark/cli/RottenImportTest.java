@@ -7,7 +7,9 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,8 +79,33 @@ class RottenImportTest {
         assertThat(site.ids("lookup t sorted " + ROTTEN_ID)).containsExactly(ROTTEN_ID);
     }
 
+    @Test
+    void aRegisteredFileThatFindsNoPartnerForCompactionGetsItsSums() throws IOException {
+        Path other = folder.resolve("other");
+        try (Site busy = new Site(
+                other,
+                other.resolve("store"),
+                "--set=upkeep_millis=100",
+                "--set=file_rows=100000000",
+                "--level-delay-seconds=1")) {
+            busy.put("t/first.parquet", 1, 1);
+            busy.shell.ok("import t lake/t");
+            String late = busy.put("late.parquet", 1, ROWS).toUri().toString();
+            busy.client.post("/v1/tables/t/commits", Map.of("request_id", "late", "files", List.of(late)));
+
+            Site.eventually()
+                    .atMost(Duration.ofSeconds(40))
+                    .ignoreExceptions()
+                    .until(() -> !sumsBelow(other).isEmpty());
+        }
+    }
+
     private List<Path> sums() throws IOException {
-        try (Stream<Path> objects = Files.walk(folder.resolve("store/tables"))) {
+        return sumsBelow(folder);
+    }
+
+    private static List<Path> sumsBelow(Path site) throws IOException {
+        try (Stream<Path> objects = Files.walk(site.resolve("store/tables"))) {
             return objects.filter(path -> path.toString().endsWith(".sums")).toList();
         }
     }

@@ -46,6 +46,24 @@ class OneAddressTest {
                 .containsExactly("first");
     }
 
+    @Test
+    void aCallThatAProxyIsSlowToPassOnIsGivenUpOnlyOnce() throws IOException {
+        AtomicInteger questions = new AtomicInteger();
+        try (FakeServer server = new FakeServer(held);
+                TidemarkClient client =
+                        TidemarkClient.builder(List.of(server.url())).build()) {
+            server.runningCalls = exchange -> {
+                if (questions.incrementAndGet() == 12) {
+                    thaw();
+                }
+                FakeServer.reply(200, "{\"running\":[],\"silent_server\":true}").handle(exchange);
+            };
+
+            assertThat(client.filesAt("file:///lake/")).containsExactly("first");
+            assertThat(server.bodies).hasSizeLessThanOrEqualTo(2);
+        }
+    }
+
     private List<String> filesWhenOthersSay(HttpHandler answer) throws IOException {
         try (FakeServer server = new FakeServer(held, FakeServer.reply(200, "{\"files\":[\"second\"]}"));
                 TidemarkClient client = TidemarkClient.builder(List.of(server.url()))

@@ -99,11 +99,12 @@ public final class Servers {
     /** @param first where to begin, in place of the server whose turn it is */
     <T> T send(Call call, @Nullable Endpoint first, Function<Endpoint, Reader<T>> readers) {
         AtomicBoolean inDoubt = new AtomicBoolean();
+        AtomicBoolean lostBefore = new AtomicBoolean();
         AtomicInteger position = new AtomicInteger(first == null ? turn.getAndIncrement() : endpoints.indexOf(first));
         try {
             return Failsafe.with(retries).get(() -> {
                 Endpoint server = choose(position);
-                return attempt(server, call, readers.apply(server), inDoubt);
+                return attempt(server, call, readers.apply(server), inDoubt, lostBefore);
             });
         } catch (TidemarkException e) {
             throw inDoubt.get() && e.code() != ErrorCode.UNAVAILABLE ? new RepeatFailedException(e) : e;
@@ -126,10 +127,11 @@ public final class Servers {
         }
     }
 
-    private <T> T attempt(Endpoint server, Call call, Reader<T> reader, AtomicBoolean inDoubt) {
+    private <T> T attempt(
+            Endpoint server, Call call, Reader<T> reader, AtomicBoolean inDoubt, AtomicBoolean lostBefore) {
         HttpUriRequestBase request = request(server, call);
         long start = System.nanoTime();
-        WaitingCalls.Ticket ticket = waitingAt(server).ticket();
+        WaitingCalls.Ticket ticket = waitingAt(server).ticket(lostBefore);
         request.setHeader(WaitingCalls.HEADER, ticket.id);
         Reply reply = new Reply(http, request, since -> {});
         reply.watchWith(since -> {

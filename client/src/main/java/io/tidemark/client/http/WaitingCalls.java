@@ -40,7 +40,12 @@ final class WaitingCalls {
     final class Ticket {
         final String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
         private final AtomicBoolean queued = new AtomicBoolean();
+        private final AtomicBoolean lostBefore;
         private volatile @Nullable Unknown unknown;
+
+        private Ticket(AtomicBoolean lostBefore) {
+            this.lostBefore = lostBefore;
+        }
 
         /** Throws once the call, which has made no progress since then, is known to be lost. It does not block. */
         void check(long sinceNanos, Duration patience) throws IOException {
@@ -50,9 +55,10 @@ final class WaitingCalls {
             Unknown last = unknown;
             if (last != null
                     && Math.min(last.toNanos - last.fromNanos, last.toNanos - sinceNanos)
-                            >= (last.silentServer ? LOST_WITH_A_SERVER_FOR : patience).toNanos()) {
+                            >= (last.silentServer && !lostBefore.get() ? LOST_WITH_A_SERVER_FOR : patience).toNanos()) {
                 // Other kept connections may lead to the same server.
                 http.closeIdle();
+                lostBefore.set(true);
                 throw new IOException("no server is working on the request");
             }
             if (queued.compareAndSet(false, true)) {
@@ -81,8 +87,9 @@ final class WaitingCalls {
         this.question = question;
     }
 
-    Ticket ticket() {
-        return new Ticket();
+    /** @param lostBefore shared by a call's attempts. Only the first loss is quick, as a proxy may just be slow to pass it on. */
+    Ticket ticket(AtomicBoolean lostBefore) {
+        return new Ticket(lostBefore);
     }
 
     private void ask() {

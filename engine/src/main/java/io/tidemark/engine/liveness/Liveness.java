@@ -61,6 +61,11 @@ public final class Liveness {
         this.search = new TailSearch(tail.keys(), tail.lastWrite(), readers.keySets(), readers.scheduler());
     }
 
+    /** The same rule, by the deletes that the store holds now. */
+    public Liveness afresh() {
+        return new Liveness(readers.afresh(), keyColumns, log, tail);
+    }
+
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
         return rows > tail.keys().keys() / 8

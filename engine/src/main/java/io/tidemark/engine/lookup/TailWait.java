@@ -7,6 +7,7 @@ import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 
 /** Holds a read that needs more unsettled keys than a server may have, until settling has made room. */
 final class TailWait {
@@ -15,9 +16,13 @@ final class TailWait {
 
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
+    /** Each holds one of the server's places, which other tables' reads need too. */
+    private static final int MOST_WAITING = 32;
+
     private final Scheduler scheduler;
     private final TableSource source;
     private final long mostKeys;
+    private final Semaphore places = new Semaphore(MOST_WAITING);
 
     /** All reads share one request, which may outlast them. */
     private CompletableFuture<Boolean> request = CompletableFuture.completedFuture(true);
@@ -28,8 +33,19 @@ final class TailWait {
         this.mostKeys = mostKeys;
     }
 
-    /** The tail of the state that it returns is still too long if there is no worker, or the time ran out. */
+    /** The tail of the state that it returns is still too long if there is no worker, if too many wait, or if the time ran out. */
     TableState forRoom(TableState first, long instant) {
+        if (!places.tryAcquire()) {
+            return first;
+        }
+        try {
+            return awaitRoom(first, instant);
+        } finally {
+            places.release();
+        }
+    }
+
+    private TableState awaitRoom(TableState first, long instant) {
         long startNanos = scheduler.nanoTime();
         TableState state = first;
         boolean hope = true;

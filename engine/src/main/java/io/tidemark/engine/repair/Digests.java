@@ -22,6 +22,9 @@ public final class Digests {
     private final Term term;
     private final Set<Long> changed = new HashSet<>();
 
+    /** Compaction soon takes a small file that came after this instant, unless it finds no other. */
+    private long lastRound;
+
     public Digests(Term term) {
         this.term = term;
     }
@@ -36,11 +39,12 @@ public final class Digests {
                 .accept(undigested, List.of(), false, Effort.BACKGROUND)
                 .forEach(finding -> changed.add(finding.file().id()));
         changed.addAll(new Summing(term).sum(roundOf(Summing.due(term.state()).stream()), Effort.BACKGROUND));
+        lastRound = state.instant();
     }
 
     private List<DataFile> roundOf(Stream<DataFile> files) {
-        List<DataFile> wanted = files.filter(
-                        file -> !changed.contains(file.id()) && !CompactionPlan.joinable(file, term.settings()))
+        List<DataFile> wanted = files.filter(file -> !changed.contains(file.id())
+                        && (file.addedAt() <= lastRound || !CompactionPlan.joinable(file, term.settings())))
                 .limit(FILES_PER_ROUND)
                 .toList();
         return wanted.isEmpty()

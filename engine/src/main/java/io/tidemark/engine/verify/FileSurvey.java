@@ -31,7 +31,7 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
     @Override
     public Found take(NodeContext node) {
         Readers readers = Readers.of(node);
-        return take(readers, new Liveness(readers, keyColumns, log), PARALLEL_FILES);
+        return take(readers, new Liveness(readers, keyColumns, log).afresh(), PARALLEL_FILES);
     }
 
     Found take(Readers readers, Liveness liveness, int parallelism) {

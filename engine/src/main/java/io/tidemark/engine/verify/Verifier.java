@@ -73,6 +73,7 @@ public final class Verifier {
 
     private void readData() {
         Liveness own = view.liveness()
+                .afresh()
                 .forRows(
                         surveys.hasWorkers()
                                 ? 0

@@ -118,6 +118,21 @@ class LargeVerificationTest {
     }
 
     @Test
+    void aCacheDoesNotStandInForALostDeleteLog() {
+        table.hasWorkers = false;
+        table.upsert(new Object[] {"a", "old", 1L});
+        table.upsert(new Object[] {"a", "new", 2L});
+        table.settle();
+        TableReader warm = new TableReader(table.contextWithCache(16 << 20), table);
+        assertThat(warm.verify("by_postcode", null).rows()).isOne();
+        String shard = table.fresh().tail().log().shards().getFirst().slice().location();
+
+        table.store.delete(List.of(shard));
+
+        assertThatThrownBy(() -> warm.verify("by_postcode", null)).hasMessageContaining(shard);
+    }
+
+    @Test
     void aDuplicateAmongUpsertedRowsIsCounted() {
         table.upsert(new Object[] {"twice", "old", 1L}, new Object[] {"replaced", "old", 1L});
         table.upsert(new Object[] {"replaced", "new", 2L});

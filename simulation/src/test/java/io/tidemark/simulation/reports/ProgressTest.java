@@ -51,6 +51,25 @@ class ProgressTest {
     }
 
     @Test
+    void onlySomeOfOneTablesReadsWaitForSettling() {
+        Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL, story -> {
+            Hold round = story.hold(WORKER_READS);
+            story.write(rows(0, 10));
+            Machine server = story.cluster.sequencer();
+
+            var reads = IntStream.range(0, 100)
+                    .mapToObj(_ -> story.meanwhile(reader -> Client.succeeds(
+                            () -> reader.through(server).read(null, ReadOptions.LATEST, Duration.ZERO))))
+                    .toList();
+            story.client.process().sleep(Duration.ofSeconds(3));
+
+            assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeBetween(1, 32);
+            round.release();
+            reads.forEach(story::outcomeOf);
+        });
+    }
+
+    @Test
     void termsThatFinishNoRoundMakeTheNextSmallerEvenIfAReaderAsksForIt() {
         Settings settings = NO_UPKEEP.with(Map.of("tail_heap_keys", "20"));
         Story.tell(1, TAGGED, Retention.DEFAULT, settings, story -> {

@@ -33,7 +33,7 @@ final class TakeoverPolicy {
      * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
      * silence is borne for longer, which leaves time for a last ping and the fence within the promised 8 s.
      */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofSeconds(7);
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(6500);
     /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
     private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
     /** By then a server that is able to has taken over. */
