@@ -9,6 +9,6 @@ We had kept uploads from recording a unit because they may never be committed. B
 
 The first try gave 503 on a new table, which has no sequencer yet, and one immediate retry did too. The server now waits for up to 5 s, so that nobody has to upload again.
 
-**Cost.** One more local read of each Parquet input's footer, and one request for a file with durations. Against a server of 0.3.0 the new command cannot write such a file.
+**Cost.** One more local read of each Parquet input's footer, and one request for a file with durations. A server of 0.3.0 [checks nothing](a-write-of-durations-failed-in-an-upgrade.md).
 
 **Test.** `ImportedValuesTest.writtenDurationsKeepToOneUnit`.

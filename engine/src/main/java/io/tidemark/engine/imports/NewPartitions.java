@@ -110,9 +110,12 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** Earlier releases recorded no unit, but the oldest file with a value shows it if it is still as its writer left it. */
     private DurationUnits.Earlier earlier(TableState table, String field) {
-        List<DataFile> oldest =
-                table.retainedFiles().limit(FILES_ASKED_FOR_A_UNIT).toList();
-        for (DataFile file : oldest) {
+        List<DataFile> all = table.retainedFiles().toList();
+        // A column that was added later has its values in the newest.
+        Stream<DataFile> newest =
+                all.stream().skip(Math.max(FILES_ASKED_FOR_A_UNIT, all.size() - FILES_ASKED_FOR_A_UNIT));
+        for (DataFile file : Stream.concat(all.stream().limit(FILES_ASKED_FOR_A_UNIT), newest)
+                .toList()) {
             FileOutline outline;
             try {
                 outline = context.parquet().outlineOf(file.source().location());
@@ -126,7 +129,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 return new DurationUnits.Earlier(true, outline.durationUnits().get(field));
             }
         }
-        return oldest.size() < FILES_ASKED_FOR_A_UNIT ? DurationUnits.Earlier.NOTHING : DurationUnits.Earlier.UNKNOWN;
+        return DurationUnits.Earlier.NOTHING;
     }
 
     /** Most commits have neither values in paths nor durations, and their first file is taken to show the latter. */
