@@ -55,32 +55,32 @@ class LocalClusterTest {
                 .workers(1)
                 .build());
         try {
-            int own = niceness(ProcessHandle.current().pid(), "VM Thread");
+            int own = niceness(ProcessHandle.current().pid(), "VM Thread").getFirst();
             long worker = cluster.nodes().stream()
                     .filter(node -> node.name().equals("worker-1"))
                     .findFirst()
                     .orElseThrow()
                     .pid();
 
-            assertThat(niceness(worker, "tidemark-timer")).isEqualTo(own);
-            assertThat(niceness(worker, "VM Thread")).isEqualTo(Math.max(own, 10));
+            // The node has two timers. The warm-up's may be there too, and is as low as the warm-up.
+            assertThat(niceness(worker, "tidemark-timer"))
+                    .filteredOn(nice -> nice == own)
+                    .hasSizeGreaterThanOrEqualTo(2);
+            assertThat(niceness(worker, "VM Thread")).containsExactly(Math.max(own, 10));
         } finally {
             cluster.down();
         }
     }
 
-    private static int niceness(long pid, String threadName) throws IOException {
+    private static List<Integer> niceness(long pid, String threadName) throws IOException {
         String name = "(" + threadName + ") ";
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
-            for (Path thread : threads.toList()) {
-                String stat = contentsUnlessEnded(thread.resolve("stat"));
-                if (stat.contains(name)) {
-                    return Integer.parseInt(
-                            stat.substring(stat.indexOf(name) + name.length()).split(" ", -1)[16]);
-                }
-            }
+            return threads.map(thread -> contentsUnlessEnded(thread.resolve("stat")))
+                    .filter(stat -> stat.contains(name))
+                    .map(stat -> Integer.parseInt(
+                            stat.substring(stat.indexOf(name) + name.length()).split(" ", -1)[16]))
+                    .toList();
         }
-        throw new AssertionError("No thread is named " + threadName);
     }
 
     private static String contentsUnlessEnded(Path ofThread) {

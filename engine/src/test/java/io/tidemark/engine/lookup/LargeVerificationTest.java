@@ -125,6 +125,8 @@ class LargeVerificationTest {
         table.settle();
         TableReader warm = new TableReader(table.contextWithCache(16 << 20), table);
         assertThat(warm.verify("by_postcode", null).rows()).isOne();
+        warm.lookup("by_postcode", _ -> Condition.equalTo("old"), ReadOptions.LATEST)
+                .forEachRemaining(_ -> {});
         String shard = table.fresh().tail().log().shards().getFirst().slice().location();
 
         table.store.delete(List.of(shard));
