@@ -362,10 +362,9 @@ public final class FollowedTable {
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
     private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
-        TableMetadata whole = DroppedSources.restoredIn(metadata);
         TableMetadata seen = itsOwnSchema
-                ? whole
-                : TableMetadata.buildFrom(whole)
+                ? metadata
+                : TableMetadata.buildFrom(metadata)
                         .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
                         .discardChanges()
                         .build();
