@@ -5,12 +5,11 @@ An outside test of query engines dropped a source's partition column. Spark's ti
 **Cause.** No client can parse a dropped column's value in a partition, so the plan sent null. Readers take a partition's value in place of the file's.
 
 **Fix.** If the client reads that column, or an equality delete uses it, the file is sent under a spec with no fields (`HiddenPartitions`). It is refused if it lacks the column.
-After the source's next commit, Iceberg's own planner left the deletes out, as it does in the source's catalog. So the server plans with the dropped columns put back (`DroppedSources`).
 
-**Cost.** Such a plan reads the footers of those files, and each plan of such a source parses its metadata again.
+**Cost.** Such a plan reads the footers of those files.
 
 **Test.** `FollowTest.aDroppedPartitionColumnKeepsItsValuesForEarlierSnapshotsAndForDeletes`.
 
-**Open.** In the run with Spark and Flink, the source's next append also merged the old data manifests, and both catalogs then gave the overwritten row. The plan had no deletes even with the column put back. The likely cause, not proved, is that the merge wrote those partitions as null, so that the source's own metadata no longer ties the deletes to their files.
+**Open.** In the run with Spark and Flink, the source's next append also merged the old data manifests, and both catalogs then gave the overwritten row. The plan had no deletes. Planning with the dropped column put back into the schema changed nothing, and was undone. A test had seemed to need it, but that test took whichever task came first. The likely cause, not proved, is that the merge wrote those partitions as null, so that the source's own metadata no longer ties the deletes to their files.
 
 **Ruled out by reading.** A plan widens a condition on a tiny number, such as 1e-50, to the partitions of zero. A source with such partitions now has the spec with no fields, so Spark tests every row itself.

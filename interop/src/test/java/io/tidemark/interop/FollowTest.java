@@ -960,11 +960,12 @@ class FollowTest {
                     .containsExactly("north", "north");
             // A reader takes these in place of the file's values, also to match the deletes.
             for (int commits = 0; commits < 2; commits++) {
-                FileScanTask task = served.newScan()
-                        .filter(Expressions.lessThan("id", 9))
-                        .planFiles()
-                        .iterator()
-                        .next();
+                List<FileScanTask> tasks = new ArrayList<>();
+                served.newScan().planFiles().forEach(tasks::add);
+                FileScanTask task = tasks.stream()
+                        .filter(each -> each.file().location().equals(file.location()))
+                        .findFirst()
+                        .orElseThrow();
                 assertThat(task.deletes()).hasSize(1);
                 assertThat(PartitionUtil.constantsMap(task)).doesNotContainKey(3);
                 source.newAppend()

@@ -76,6 +76,20 @@ class ManifestReadersTest extends WithJavaCatalog {
         }
     }
 
+    @Test
+    void manifestsNameSnapshotsThatExist() {
+        var own = cluster.client.createTable(
+                "named", List.of(new ColumnDefinition("id", "long", true)), List.of("id"), null);
+        own.writer().write("a", List.of(new Object[] {1L}, new Object[] {2L})).instantOrThrow();
+        own.writer().delete("b", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
+        Table table = load("named");
+        assertThat(table.currentSnapshot().allManifests(table.io())).hasSize(2).allSatisfy(manifest -> {
+            assertThat(table.snapshot(manifest.snapshotId())).isNotNull();
+            // Spark's table of manifests fails on null.
+            assertThat(manifest.partitions()).isEmpty();
+        });
+    }
+
     /** A valid file with no records. */
     private static byte[] headerOf(byte[] avro) {
         int end = 16;

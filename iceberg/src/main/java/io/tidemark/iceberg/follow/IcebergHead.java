@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,10 +99,23 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
         return snapshot.listing().isEmpty() ? Json.object() : Json.parse(snapshot.listing());
     }
 
+    /** A source in a Tidemark catalog has barriers, which hold no commit. Passing over one would count as a gap. */
+    private long parentOf(org.apache.iceberg.Snapshot snapshot) {
+        Long id = snapshot.parentId();
+        for (int left = metadata.snapshots().size(); id != null && left > 0; left--) {
+            org.apache.iceberg.Snapshot parent = metadata.snapshot(id);
+            if (parent == null || parent.summary() == null || !parent.summary().containsKey(MetadataJson.BARRIER)) {
+                break;
+            }
+            id = parent.parentId();
+        }
+        return Objects.requireNonNullElse(id, SourceSnapshot.NO_ID);
+    }
+
     private SourceSnapshot describe(org.apache.iceberg.Snapshot snapshot) {
         return new SourceSnapshot(
                 snapshot.snapshotId(),
-                Objects.requireNonNullElse(snapshot.parentId(), SourceSnapshot.NO_ID),
+                parentOf(snapshot),
                 snapshot.timestampMillis(),
                 Objects.requireNonNullElse(snapshot.operation(), "commit"),
                 ((ObjectNode) Json.parse(SnapshotParser.toJson(snapshot, false)))

@@ -131,6 +131,10 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
         row.setField(ManifestFile.ADDED_ROWS_COUNT.name(), added ? rows : 0L);
         row.setField(ManifestFile.EXISTING_ROWS_COUNT.name(), added ? 0L : rows);
         row.setField(ManifestFile.DELETED_ROWS_COUNT.name(), 0L);
+        if (spec.fields().isEmpty()) {
+            // Spark's table of manifests fails on null.
+            row.setField(ManifestFile.PARTITION_SUMMARIES.name(), List.of());
+        }
         return new Stored(row);
     }
 
@@ -138,7 +142,7 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
     private org.apache.iceberg.DataFile withEmptyStatistics(ContentFile<?> file) {
         return DataFiles.builder(spec)
                 .copy((org.apache.iceberg.DataFile) file)
-                .withMetrics(new Metrics(file.recordCount(), null, null, Map.of(), null, Map.of(), Map.of()))
+                .withMetrics(new Metrics(file.recordCount(), Map.of(), null, Map.of(), null, Map.of(), Map.of()))
                 .build();
     }
 

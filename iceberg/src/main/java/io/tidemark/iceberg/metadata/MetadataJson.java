@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * and times of its own, so this writes the JSON of the specification.
  */
 public final class MetadataJson {
+    /** In the summary of a snapshot that stands for no commit. */
+    public static final String BARRIER = "tidemark.barrier";
+
     private static final int LAST_PARTITION_ID_WHEN_NONE = 999;
 
     /**

@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.read;
 
+import static io.tidemark.iceberg.metadata.MetadataJson.BARRIER;
+
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson.Listed;
 import io.tidemark.iceberg.write.WritersProgress;
@@ -27,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lineage {
     private static final String OPERATION = "operation";
-    private static final String BARRIER = "tidemark.barrier";
     private static final String UNLISTED =
             "earlier-commits-are-not-listed--start-later-or-set-the-catalog-option-warehouse-to-streams.avro";
     private static final String NOT_AN_APPEND = "incremental-reads-cannot-pass-an-upsert-or-a-delete.avro";

@@ -16,10 +16,12 @@ import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -82,6 +84,9 @@ final class SnapshotFiles {
      */
     List<Described> describe(List<DataFile> files, Dialect dialect) {
         new HandedFiles(context).requireUnchanged(files);
+        mixedTimes().ifPresent(why -> {
+            throw ErrorCode.INVALID.error(why);
+        });
         misread(files.stream()).forEach(SnapshotFiles::refuse);
         Map<Long, RoaringBitmap> dead = new HashMap<>(deadPositions(files));
         dead.values().removeIf(RoaringBitmap::isEmpty);
@@ -200,7 +205,14 @@ final class SnapshotFiles {
     }
 
     boolean anyMisread(List<DataFile> files) {
-        return !misread(files.stream()).isEmpty();
+        return !misread(files.stream()).isEmpty() || mixedTimes().isPresent();
+    }
+
+    /** Rewritten files have no quirk, but may still hold times of several units. */
+    private Optional<String> mixedTimes() {
+        return table.reader()
+                .timeUnits()
+                .mixture(table.state(), snapshot.instant(), table.state().schema().columns().stream());
     }
 
     /** @param withDeletes whether to list their dead rows too */
@@ -248,9 +260,18 @@ final class SnapshotFiles {
         }
         return Stream.concat(
                         Manifest.of(added, table.iceberg(), snapshot.id(), true).stream(),
-                        Manifest.of(existing, table.iceberg(), block.getFirst().addedAt(), false).stream())
+                        Manifest.of(
+                                existing, table.iceberg(), idAt(block.getFirst().addedAt()), false)
+                                .stream())
                 .map(folder::manifest)
                 .toList();
+    }
+
+    /** An instant that has expired stands for itself, and is no snapshot's id. */
+    private long idAt(long instant) {
+        return table.state().snapshots().get(instant) instanceof Snapshot stored
+                ? SnapshotIds.served(table.state(), stored).id()
+                : instant;
     }
 
     private Described describe(DataFile file, RoaringBitmap dead) {
