@@ -9,3 +9,5 @@ A tester of the new snapshot ids found that the metadata tables named snapshots 
 **Cost.** None.
 
 **Test.** `ManifestReadersTest.manifestsNameSnapshotsThatExist`.
+
+**Open.** PyIceberg's `inspect.entries()` still fails on a table with deleted rows, as in 0.3.0.
