@@ -4,7 +4,7 @@
 
 **Cause.** Only columns that statistics cannot vouch for were read.
 
-**Fix.** An import or append reads every page of a file of up to 4 MiB.
+**Fix.** An import or append reads every page of a file of up to 4 MiB. A page that the heap has no room for is passed over: at first it refused the import, which `SmallHeapTest` caught.
 
 **Cost.** Such a file is decoded whole at its commit. Above 256 KiB that takes one more request for each chunk that was not read before. Not timed.
 

@@ -1,7 +1,10 @@
 package io.tidemark.format.parquet;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
@@ -101,12 +104,26 @@ final class ValueCheck {
                 && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
         ChunkValues.Visitor check =
                 column == null ? null : checkBounds(chunk, stored, statistics, column, source.neverNull());
-        if (check == null && !levelsMatter && !readsEveryPage) {
+        if (check == null && !levelsMatter) {
+            if (readsEveryPage) {
+                readIfThereIsRoom(chunk, stored);
+            }
             return;
         }
         BitSet levels = visit(chunk, stored, check == null ? (bytes, start, length) -> {} : check);
         if (source.nullLevels().stream().anyMatch(levels::get)) {
             throw refuse(chunk.leaf(), HAS_NULLS);
+        }
+    }
+
+    /** A page that is too large to check is not broken, and the file's other columns can be read. */
+    private void readIfThereIsRoom(Chunk chunk, ColumnMetaData stored) {
+        try {
+            visit(chunk, stored, (bytes, start, length) -> {});
+        } catch (TidemarkException e) {
+            if (!(e instanceof NoRoomException) && e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
         }
     }
 
