@@ -167,7 +167,15 @@ class ErasureTest {
         Path away = Files.move(original, dir.resolve("away.parquet"));
 
         assertThat(reasons(table.get("/unerased"))).containsExactly("path_values");
+        Path damaged = cluster.objects(".*/manifest-.*").getLast().resolveSibling("manifest-damaged.avro");
+        Files.writeString(damaged, "no Avro");
         assertThat(reasons(purge(table))).isEmpty();
+        assertThat(damaged).doesNotExist();
+        Path link = Files.createSymbolicLink(orders.resolve("latest"), orders.resolve("nothing"));
+        assertThat(reasons(table.get("/unerased")))
+                .as("a lake that cannot be listed")
+                .containsExactly("unlisted_imports");
+        Files.delete(link);
         assertThat(audit.holders()).isEmpty();
         assertThat(new StoreAudit(cluster, List.of("customer=other")).holders())
                 .as("the manifest of the current snapshot")

@@ -2,6 +2,7 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.build.SoundPieces;
 import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
@@ -89,7 +90,7 @@ final class BuildScratch {
                                 SoundPieces.keep(term, indexId, segment, piece -> !hasExpiredEntries(halted, piece)));
                 retainedWhenClean.put(indexId, retainedFiles(halted, index));
             }
-            Garbage.namedBy(term.confirmedState()).forEach(needed::add);
+            NamedObjects.of(term.confirmedState()).forEach(needed::add);
         });
         return written.stream().filter(location -> !needed.contains(location)).toList();
     }

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectInfo;
@@ -38,7 +39,7 @@ final class Listings {
         }
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
             ListUnnamed.Found found = job.await(job.run(
-                    ListUnnamed.of(folder, job.pin(), Garbage.namedBy(state)), new TaskGroup(Lane.UPKEEP, true)));
+                    ListUnnamed.of(folder, job.pin(), NamedObjects.of(state)), new TaskGroup(Lane.UPKEEP, true)));
             if (found.unavailable() instanceof String why) {
                 throw ErrorCode.UNAVAILABLE.error(why);
             }

@@ -1,8 +1,10 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
@@ -16,12 +18,16 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files of Iceberg clients' staged creations that were never committed. They belong to no table, so every server
@@ -32,13 +38,20 @@ import java.util.stream.Stream;
 public final class StagedTables {
     public static final Duration BETWEEN_ROUNDS = Duration.ofMinutes(5);
 
+    private static final Logger LOG = LoggerFactory.getLogger(StagedTables.class);
     private static final String FOLDER = "catalog/@staged/";
     /** No table can have this name. */
     private static final String NEVER_CREATED = "(never created)";
 
     private static final Pattern CLIENT_FILE = Pattern.compile("incoming/([0-9a-f]{32})/.*", Pattern.DOTALL);
+    /** Every Iceberg writer puts a UUID into its files' names. The store's root may have other programs' files too. */
+    private static final Pattern AS_ICEBERG_NAMES = Pattern.compile(
+            "incoming/[0-9a-f]{32}/(data|metadata|copies)/.*[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*"
+                    + "\\.(parquet|avro|orc|puffin|json)(\\.crc)?",
+            Pattern.DOTALL);
+
     private static final Duration LONGEST_STAGE = Duration.ofSeconds(Retention.DEFAULT.requestSeconds());
-    /** Only creations that an earlier release staged have no entry, and the search lists every table's client files. */
+    /** Only creations that an earlier release staged, or that were given up, have no entry, and the search lists every table's client files. */
     private static final Duration BETWEEN_SEARCHES = Duration.ofDays(1);
 
     private record Entry(String id, long seconds, String name) {
@@ -106,12 +119,22 @@ public final class StagedTables {
     private void search() {
         Set<String> known = new HashSet<>(liveIds());
         entries().forEach(entry -> known.add(entry.id));
-        store.list("incoming/", Integer.MAX_VALUE).stream()
-                .map(file -> CLIENT_FILE.matcher(file.location()))
-                .filter(Matcher::matches)
-                .map(file -> file.group(1))
-                .filter(id -> known.add(id) && !new TableLog(store, id).started())
-                .forEach(id -> add(id, ""));
+        Map<String, Boolean> allOfIceberg = new TreeMap<>();
+        for (ObjectInfo file : store.list("incoming/", Integer.MAX_VALUE)) {
+            Matcher inFolder = CLIENT_FILE.matcher(file.location());
+            if (inFolder.matches() && !known.contains(inFolder.group(1))) {
+                allOfIceberg.merge(
+                        inFolder.group(1),
+                        AS_ICEBERG_NAMES.matcher(file.location()).matches(),
+                        Boolean::logicalAnd);
+            }
+        }
+        allOfIceberg.forEach((id, ofIceberg) -> {
+            TableLog log = new TableLog(store, id);
+            if (log.started() ? wasGivenUp(new Timeline(log, scheduler)) : ofIceberg) {
+                add(id, "");
+            }
+        });
         searchedNanos = OptionalLong.of(scheduler.nanoTime());
     }
 
@@ -130,8 +153,17 @@ public final class StagedTables {
                     scheduler.nowMillis());
         }
         Timeline timeline = new Timeline(log, scheduler);
-        if (timeline.fresh().state().name().equals(NEVER_CREATED)) {
+        if (wasGivenUp(timeline)) {
+            LOG.info("Deleting {}, the files of a creation that was never committed", new TablePaths(id).incoming());
             new DroppedTableObjects(store, timeline).delete();
+        }
+    }
+
+    private static boolean wasGivenUp(Timeline timeline) {
+        try {
+            return timeline.fresh().state().name().equals(NEVER_CREATED);
+        } catch (DamagedObjectException unknown) {
+            return false;
         }
     }
 

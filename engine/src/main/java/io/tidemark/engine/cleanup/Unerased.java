@@ -3,6 +3,7 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.index.RunUpkeep;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.part.TablePaths;
@@ -105,7 +106,7 @@ public record Unerased(NodeContext node, TableState state) {
         LOG,
         /** A list or a manifest repeats the values in the path of a file that has left the table. */
         PATH_VALUES,
-        /** Release 0.1.0 kept no list of the imported files that it replaced. */
+        /** Release 0.1.0 kept no list of the imported files that it replaced, or their folder cannot be listed. */
         UNLISTED_IMPORTS
     }
 
@@ -120,7 +121,7 @@ public record Unerased(NodeContext node, TableState state) {
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
     public Stream<Holder> all(boolean purge) {
         List<OldVersion> versions = eraseOldVersions(purge ? Long.MAX_VALUE : 0);
-        Set<String> named = Garbage.namedBy(state).collect(Collectors.toSet());
+        Set<String> named = NamedObjects.of(state).collect(Collectors.toSet());
         return joined(List.of(
                 () -> versions.stream().map(old -> holder(old.location(), Reason.OLD_VERSION, 0, old.why())),
                 this::indexes,
@@ -140,7 +141,7 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** Spares what the table needs: if somebody has deleted that, its old version is the way back. */
     public List<OldVersion> eraseOldVersions(long deletedByMillis) {
-        Set<String> needed = Garbage.namedBy(state).collect(Collectors.toSet());
+        Set<String> needed = NamedObjects.of(state).collect(Collectors.toSet());
         return Stream.of(
                         state.paths().root(),
                         state.paths().incoming(),
@@ -175,11 +176,17 @@ public record Unerased(NodeContext node, TableState state) {
         return new ReleasedFiles(node, state.paths())
                 .remaining()
                 .filter(file -> seen.add(file.location()))
-                .map(file -> holder(
-                        file.location(),
-                        Reason.RELEASED,
-                        file.deadRows(),
-                        "this table no longer needs it: delete it yourself"));
+                .map(file -> file.location().endsWith("/")
+                        ? holder(
+                                file.location(),
+                                Reason.UNLISTED_IMPORTS,
+                                file.deadRows(),
+                                "it cannot be listed, so nothing shows whether a replaced file is back. Keep it: it may have files in use")
+                        : holder(
+                                file.location(),
+                                Reason.RELEASED,
+                                file.deadRows(),
+                                "this table no longer needs it: delete it yourself"));
     }
 
     private Stream<Holder> unsettled() {

@@ -5,8 +5,6 @@ import io.tidemark.engine.repair.LostKeys;
 
 /** Has what a damaged object held of an index, or of the tail, rebuilt from the data. */
 public record ReportDamagedRun(long index, String location) implements Command {
-    /** For an object that holds only keys. */
-    public static final long NO_INDEX = -1;
 
     @Override
     public long run(Leadership leader) {

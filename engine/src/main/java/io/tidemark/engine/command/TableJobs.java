@@ -15,6 +15,7 @@ import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.repair.Digests;
+import io.tidemark.engine.repair.LostKeys;
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.timeline.log.Timeline;
@@ -59,7 +60,7 @@ public final class TableJobs {
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
         this.term = term;
         this.keyIndexing = new KeyIndexing(term, builds);
-        this.unreadable = new UnreadableFiles(term);
+        this.unreadable = new UnreadableFiles(term, new LostKeys(term));
         this.digests = new Digests(term);
         RoundGaps gaps = new RoundGaps(term);
         this.settling = new Settling(term, unreadable, keyIndexing, gaps);

@@ -6,7 +6,6 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cleanup.Garbage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.TableState;
@@ -95,7 +94,7 @@ public final class ReadFaults {
     /** The damage behind a failed read, if any. One object is looked into at a time, so an outage costs few requests. */
     public Optional<DamagedObjectException> behind(TidemarkException failure, TableState state) {
         clearedAtNanos.values().removeIf(this::isOld);
-        String location = namedIn(failure, Garbage.namedBy(state)).orElse(null);
+        String location = namedIn(failure, NamedObjects.of(state)).orElse(null);
         if (location == null || clearedAtNanos.containsKey(location)) {
             return Optional.empty();
         }
@@ -216,7 +215,7 @@ public final class ReadFaults {
     }
 
     private List<String> witnesses(TableState state, String location, Set<String> suspects) {
-        List<String> others = new ArrayList<>(Garbage.namedBy(state).distinct().toList());
+        List<String> others = new ArrayList<>(NamedObjects.of(state).distinct().toList());
         Collections.shuffle(others, node.scheduler().random());
         String home = storeOf(location);
         return others.stream()

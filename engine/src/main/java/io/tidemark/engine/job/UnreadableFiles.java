@@ -3,8 +3,6 @@ package io.tidemark.engine.job;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.repair.LivenessRepair;
-import io.tidemark.engine.repair.LostKeys;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.timeline.state.DataFile;
@@ -34,13 +32,26 @@ public final class UnreadableFiles {
     private static final String ADVICE_ON_SIZE =
             "A file that is too large is sound, and `tidemark repair TABLE --give-up FILE` would lose its rows.";
 
+    public static final String ADVICE_ON_DELETES =
+            "It tells which rows are dead. Restore it, or run `tidemark repair TABLE`, which makes it again if it can.";
+
+    /** Makes the key sets of commits again. */
+    public interface KeyRemaker {
+        /** Returns whether the object was such a set, and is back. */
+        boolean remake(String location);
+
+        void remakeMissing();
+    }
+
     private record Failure(ParquetSource source, String message, String advice, long sinceNanos) {}
 
     private final Term term;
+    private final KeyRemaker lostKeys;
     private final Map<Long, Failure> byId = new ConcurrentSkipListMap<>();
 
-    public UnreadableFiles(Term term) {
+    public UnreadableFiles(Term term, KeyRemaker lostKeys) {
         this.term = term;
+        this.lostKeys = lostKeys;
     }
 
     /** Repeats the work until it meets no further unreadable file. Other damage ends it. */
@@ -135,7 +146,7 @@ public final class UnreadableFiles {
     }
 
     private boolean remakeKeys(TidemarkException failure) {
-        return failure instanceof DamagedObjectException damage && new LostKeys(term).remake(damage.location());
+        return failure instanceof DamagedObjectException damage && lostKeys.remake(damage.location());
     }
 
     private boolean note(TidemarkException failure) {
@@ -155,7 +166,7 @@ public final class UnreadableFiles {
                         file,
                         failure.getMessage(),
                         !location.equals(file.source().location())
-                                ? LivenessRepair.ADVICE
+                                ? ADVICE_ON_DELETES
                                 : failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE);
             }
         }
@@ -175,7 +186,7 @@ public final class UnreadableFiles {
     }
 
     private void survey() {
-        new LostKeys(term).remakeMissing();
+        lostKeys.remakeMissing();
         TableState state = term.state();
         // The others are settled from their commits' keys, and not read.
         List<DataFile> files =

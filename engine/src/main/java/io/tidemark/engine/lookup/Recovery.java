@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -56,7 +55,7 @@ public final class Recovery {
                 }
             }
             if (holdsKeysIn(state, location) && !state.header().dropped()) {
-                source.reportDamagedRun(ReportDamagedRun.NO_INDEX, location);
+                source.reportDamagedRun(TableSource.NO_INDEX, location);
             }
         } catch (TidemarkException e) {
             LOG.warn("Cannot report the damage of {}; the next read of it will try again", location, e);

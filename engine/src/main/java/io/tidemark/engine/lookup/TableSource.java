@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from the server that follows its table. */
 public interface TableSource {
+    /** In a report of a damaged object that holds only keys. */
+    long NO_INDEX = -1;
+
     /** A state that has every commit that was acknowledged before this call. */
     TableState fresh();
 

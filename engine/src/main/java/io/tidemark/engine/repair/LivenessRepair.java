@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 
 /** Finds lost {@link LivenessObjects}, and makes them again where that is exact. */
 public record LivenessRepair(Term term) {
-    public static final String ADVICE =
-            "It tells which rows are dead. Restore it, or run `tidemark repair TABLE`, which makes it again if it can.";
-
     private static final Logger LOG = LoggerFactory.getLogger(LivenessRepair.class);
     private static final int PARALLEL_OBJECTS = 8;
 

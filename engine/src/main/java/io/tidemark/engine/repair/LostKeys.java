@@ -5,6 +5,7 @@ import io.tidemark.core.HeapGate;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysAlone;
 import io.tidemark.format.part.KeysRef;
@@ -24,12 +25,13 @@ import org.slf4j.LoggerFactory;
  * Makes the lost key set of a commit's rows again from their data file. It gets its old place and its old bytes, since
  * every server's tail refers to them.
  */
-public record LostKeys(Term term) {
+public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
     private static final Logger LOG = LoggerFactory.getLogger(LostKeys.class);
     private static final long BYTES_PER_KEY = 48;
     private static final int PARALLEL_KEY_SETS = 8;
 
     /** A store that has lost one may have lost thousands. */
+    @Override
     public void remakeMissing() {
         List<String> locations = new LivenessObjects(term, term.state())
                 .parts().stream().map(part -> part.keys().slice().location()).toList();
@@ -41,6 +43,7 @@ public record LostKeys(Term term) {
     }
 
     /** Returns false if the object holds no key set that is lost and can be made again. */
+    @Override
     public boolean remake(String location) {
         TableState state = term.confirmedState();
         List<PartKeys> parts = new LivenessObjects(term, state)

@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StagedTablesTest {
     private static final String ID = "0123456789abcdef0123456789abcdef";
-    private static final String FILE = new TablePaths(ID).incoming() + "data/a.parquet";
+    private static final String FILE =
+            new TablePaths(ID).incoming() + "data/00000-0-3f2b8c1e-5d4a-4b6f-9e7d-1a2b3c4d5e6f.parquet";
 
     private final MemoryStore store = new MemoryStore();
     private final SystemScheduler real = new SystemScheduler();
@@ -95,6 +96,30 @@ class StagedTablesTest {
         passHours(50);
 
         assertThat(store.stat(FILE)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"invoice.pdf", "data/orders.parquet"})
+    void anotherProgramsFolderIsLeftAlone(String name) {
+        String foreign = new TablePaths(ID).incoming() + name;
+        store.put(foreign, new byte[1]);
+        store.put(FILE, new byte[1]);
+
+        passHours(50);
+
+        assertThat(store.list("incoming/", 3)).hasSize(2);
+    }
+
+    @Test
+    void whatAJobWritesAfterItWasGivenUpGoesToo() {
+        store.put(FILE, new byte[1]);
+        new StagedTables(store, scheduler).add(ID, "copy");
+        passHours(25);
+
+        store.put(FILE, new byte[1]);
+        passHours(26);
+
+        assertThat(store.stat(FILE)).isEmpty();
     }
 
     @Test

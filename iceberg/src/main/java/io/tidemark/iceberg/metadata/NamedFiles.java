@@ -1,7 +1,9 @@
 package io.tidemark.iceberg.metadata;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
@@ -41,13 +43,25 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
                 .map(
                         metadata,
                         PARALLEL_READS,
-                        object -> Optional.of(object.location())
-                                .filter(_ -> pathsIn(object).stream()
-                                        .anyMatch(path ->
-                                                !known.contains(path) && !path.contains("/" + state.id() + "/"))))
+                        object -> Optional.of(object.location()).filter(_ -> mayNameOthers(object, known, state)))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    /** What cannot be decoded may hold any path, and is made again if a snapshot needs it. */
+    private boolean mayNameOthers(ObjectInfo object, Set<String> known, TableState state) {
+        try {
+            return pathsIn(object).stream()
+                    .anyMatch(path -> !known.contains(path) && !path.contains("/" + state.id() + "/"));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.DAMAGED) {
+                throw e;
+            }
+            return true;
+        } catch (RuntimeException undecodable) {
+            return true;
+        }
     }
 
     private Set<String> pathsIn(ObjectInfo object) {

@@ -134,7 +134,7 @@ final class SettlingMutations {
                     "Cleanup spares the delete log",
                     "Leave it out of what a state names",
                     new Edit(
-                            "Garbage",
+                            "NamedObjects",
                             "Stream.of(vectors, keys, deletes, entries)",
                             "Stream.of(vectors, keys, entries)")));
 

@@ -11,7 +11,6 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cleanup.Garbage;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -24,6 +23,7 @@ import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.LimitIndex;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -159,7 +159,7 @@ class ServerTest {
         TableState state = first.table("t");
         assertThat(state.files().stored().rows()).isEqualTo(model.size());
         assertThat(store.list(state.paths().root(), Integer.MAX_VALUE).stream().map(ObjectInfo::location))
-                .hasSameElementsAs(Garbage.namedBy(state).toList());
+                .hasSameElementsAs(NamedObjects.of(state).toList());
         assertThat(lookup(startServer("third"), ReadOptions.LATEST)).isEqualTo(model);
     }
 

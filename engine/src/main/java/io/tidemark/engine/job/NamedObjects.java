@@ -1,0 +1,47 @@
+package io.tidemark.engine.job;
+
+import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.run.Shard;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The objects that a table's state names. */
+public final class NamedObjects {
+    private NamedObjects() {}
+
+    public static Stream<String> of(TableState state) {
+        Collection<DataFile> files = state.files().byId().values();
+        Stream<Slice> vectors =
+                files.stream().map(DataFile::vector).filter(Objects::nonNull).map(VectorRef::slice);
+        Stream<Slice> keys = state.tail().commits().values().stream()
+                .flatMap(commit -> commit.parts().stream())
+                .map(KeysRef::slice);
+        Stream<Slice> deletes = state.tail().log().shards().stream().map(DeleteLogShard::slice);
+        Stream<Slice> entries =
+                state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
+        Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
+        return Stream.concat(
+                files.stream()
+                        .flatMap(file -> Stream.concat(
+                                Stream.of(file.source().location()),
+                                Stream.ofNullable(file.source().storedSums()))),
+                Stream.concat(
+                        Stream.of(vectors, keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)),
+                        receipts));
+    }
+
+    private static Stream<Shard> shards(Index index) {
+        return Stream.concat(
+                index.coverage().runs().values().stream().flatMap(stored -> stored.run().shards().stream()),
+                index.backfill().segments().values().stream().flatMap(Segment::shards));
+    }
+}
