@@ -353,6 +353,23 @@ class FollowTest {
     }
 
     @Test
+    void aReplacementThatRetypesAColumnExpiresTheSnapshotsBeforeIt() {
+        create(2);
+        append(0, 10, "abcd");
+        follow();
+        long before = cluster.client.table(name).info().instant();
+        Schema retyped = new Schema(
+                SCHEMA.findField("id"), SCHEMA.findField("code"), optional(3, "region", Types.BinaryType.get()));
+
+        lake.buildTable(TableIdentifier.of("db", name), retyped)
+                .replaceTransaction()
+                .commitTransaction();
+
+        assertThat(lookUp("id", 1, Read.latest())).isEmpty();
+        assertFails(ErrorCode.EXPIRED, "", () -> lookUp("id", 1, Read.latest().at(before)));
+    }
+
+    @Test
     void indexesOutliveRenamedAndWidenedColumns() {
         create(2);
         DataFile north = append(0, 10, "north");

@@ -187,6 +187,24 @@ class ErasureTest {
     }
 
     @Test
+    void valuesInPathsThatNoColumnTakes() throws IOException {
+        Api server = cluster.start("both");
+        Path original = parquet(server, cluster.lake().resolve("name=erased-customer/a.parquet"), "1,a\n2,b\n");
+        Api table = server.createTable("orders", "'key': ['id']", "id long", "name string");
+        table.importFiles(original).ok();
+        iceberg(server, "GET", "/v1/manifests/namespaces/default/tables/orders", "");
+        table.erase("id\n1\n");
+        table.post("/compact", "{'purge': true}").ok();
+        assertThat(reasons(purge(table))).containsExactly("released");
+
+        Files.delete(original);
+
+        assertThat(reasons(purge(table))).isEmpty();
+        assertThat(new StoreAudit(cluster, List.of("erased-customer")).holders())
+                .isEmpty();
+    }
+
+    @Test
     void besideAFileThatCannotBeRead() throws IOException {
         Api server = cluster.start("both", "--level-delay-seconds", "1");
         Api table = server.createTable("people", "'key': ['id']", "id long", "name string");

@@ -3,7 +3,6 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
@@ -117,8 +116,8 @@ public final class Cleanup {
         NodeContext node = term.node();
         TableState state = term.confirmedState();
         node.store().delete(StaleManifests.find(node, state, term::confirmedState));
-        if (!PathColumns.of(state.header().properties()).isEmpty()) {
-            ReleasedFiles released = new ReleasedFiles(node, state.paths());
+        ReleasedFiles released = new ReleasedFiles(node, state.paths());
+        if (released.mayHaveHadPathValues(state)) {
             List<String> lists = new ArrayList<>(released.lists());
             Collections.shuffle(lists, term.scheduler().random());
             lists.stream()

@@ -4,6 +4,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
@@ -88,6 +89,15 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
         return node.store().list(paths.released(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .toList();
+    }
+
+    /** A path has values also where its file has those columns too, as in every partitioned Iceberg table. */
+    boolean mayHaveHadPathValues(TableState state) {
+        return !PathColumns.of(state.header().properties()).isEmpty()
+                || state.files().byId().values().stream()
+                        .anyMatch(file -> file.source().outsideStore()
+                                && FIRST_VALUE.matcher(file.source().location()).find())
+                || !node.store().list(paths.released(), 1).isEmpty();
     }
 
     /** Whether a list is all that is left of the values in some path. */

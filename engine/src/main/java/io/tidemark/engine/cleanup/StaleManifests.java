@@ -1,7 +1,6 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -16,8 +15,7 @@ final class StaleManifests {
 
     /** The state is asked for after the listing, since metadata that is newer than a state names files which that lacks. */
     static List<String> find(NodeContext node, TableState known, Supplier<TableState> latest) {
-        if (known.snapshots().isEmpty()
-                || PathColumns.of(known.header().properties()).isEmpty()) {
+        if (known.snapshots().isEmpty() || !new ReleasedFiles(node, known.paths()).mayHaveHadPathValues(known)) {
             return List.of();
         }
         List<ObjectInfo> listed = node.store()

@@ -1,7 +1,6 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.PathColumns;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.plan.PlanObjects;
@@ -243,11 +242,13 @@ public record Unerased(NodeContext node, TableState state) {
         }
         if (location.startsWith(paths.released())) {
             return Optional.of(pathValuesIn(location))
-                    .filter(_ -> hasPathColumns() && new ReleasedFiles(node, paths).outlastsAPath(location));
+                    .filter(_ -> new ReleasedFiles(node, paths).outlastsAPath(location));
         }
         if (location.startsWith(paths.iceberg())) {
             // Metadata has no values but those in paths.
-            return Optional.of(pathValuesIn(location)).filter(_ -> hasPathColumns() && garbage.includes(location));
+            return Optional.of(pathValuesIn(location))
+                    .filter(_ ->
+                            garbage.includes(location) && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
         }
         boolean cleaned = location.startsWith(paths.incoming())
                 || paths.pinOf(location).isPresent()
@@ -290,10 +291,6 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Holder pathValuesIn(String location) {
         return holder(location, Reason.PATH_VALUES, 0, "it has the path of an expired file: " + PURGE);
-    }
-
-    private boolean hasPathColumns() {
-        return !PathColumns.of(state.header().properties()).isEmpty();
     }
 
     private Stream<Holder> log() {

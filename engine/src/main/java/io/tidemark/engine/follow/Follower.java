@@ -46,6 +46,7 @@ public final class Follower {
     private final AtomicBoolean started = new AtomicBoolean();
     private @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
+    private boolean retyped;
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
 
@@ -233,6 +234,7 @@ public final class Follower {
 
     private void reach(SourceHead head) {
         if (!head.schema().equals(term.state().schema())) {
+            retyped |= Retyping.between(term.state().schema(), head.schema());
             term.record(new SchemaFollowed(head.schema()));
         }
         new NestedIncludes(term).leaveOut();
@@ -240,6 +242,10 @@ public final class Follower {
             mirror = new Mirror(term);
         }
         mirror.reach(head);
+        if (retyped) {
+            mirror.expireEarlierSnapshots();
+            retyped = false;
+        }
         if (retakeWanted) {
             retakeWanted = false;
             mirror.retakeChangedFiles(head);

@@ -213,7 +213,7 @@ final class Mirror {
     }
 
     /** Their instants hold values that the source does not read, and an instant never changes. */
-    private void expireEarlierSnapshots() {
+    void expireEarlierSnapshots() {
         term.record(Follower.expiryBefore(term.state().snapshots().lastKey(), term.state()));
     }
 

@@ -136,7 +136,9 @@ final class TableWatch {
         long done = Math.max(0, agendaRank - state.instant()) + 1;
         if (!deleted || wasKept || done < PURGES) {
             long doublings = Math.min(done - 1, deleted ? PURGES - 2 : MOST_DOUBLINGS_WHILE_KEPT);
-            long due = scheduler.nowMillis() + (FIRST_PURGE_PAUSE.toMillis() << doublings);
+            // Time is lost when the visits move to another server, and the period of erasure must hold.
+            long longest = deleted ? Long.MAX_VALUE : state.header().retention().eraseSeconds() * 1000 / 16;
+            long due = scheduler.nowMillis() + Math.min(longest, FIRST_PURGE_PAUSE.toMillis() << doublings);
             host.wakeSchedule().add(new WakeSchedule.Entry(due, state.instant() + done, state.id()));
         } else {
             host.wakeSchedule().forget(state.id());
