@@ -4,7 +4,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.PathColumns;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;

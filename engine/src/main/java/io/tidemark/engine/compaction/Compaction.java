@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.imports.TimeUnits;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.RoundGaps;

@@ -4,6 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;

@@ -3,7 +3,7 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.imports.TimeUnits;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.Readers;

@@ -3,7 +3,7 @@ package io.tidemark.iceberg.metadata;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.engine.imports.PathColumns;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;

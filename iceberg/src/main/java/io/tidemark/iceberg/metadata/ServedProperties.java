@@ -1,7 +1,7 @@
 package io.tidemark.iceberg.metadata;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.imports.PathColumns;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableHeader;

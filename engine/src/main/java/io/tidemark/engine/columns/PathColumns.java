@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import io.tidemark.format.parquet.Binding;
 import java.util.Arrays;
@@ -16,13 +16,13 @@ public final class PathColumns {
 
     private PathColumns() {}
 
-    static boolean isDeclared(Map<String, String> properties, int id) {
+    public static boolean isDeclared(Map<String, String> properties, int id) {
         return List.of(properties.getOrDefault(DECLARED, "").split(",")).contains(String.valueOf(id))
                 || of(properties).stream().noneMatch(ids -> ids.contains(id));
     }
 
     /** The properties that change when these files are added to a table that exists. */
-    static Map<String, String> changes(Map<String, String> properties, List<Binding> bindings) {
+    public static Map<String, String> changes(Map<String, String> properties, List<Binding> bindings) {
         String before = properties.getOrDefault(PROPERTY, "");
         String after = adding(before, bindings.stream());
         if (after.equals(before)) {

@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
@@ -86,12 +86,12 @@ public final class TimeUnits {
     }
 
     /** Whether times that are added now would have another unit than some of the table's. */
-    boolean anyOdd(TableState table) {
+    public boolean anyOdd(TableState table) {
         return !uses(table).isEmpty();
     }
 
     /** Throws if new times in these fields, which become microseconds, would join others of another unit. */
-    void checkAdded(TableState table, String source, Collection<String> fields) {
+    public void checkAdded(TableState table, String source, Collection<String> fields) {
         if (fields.isEmpty()) {
             return;
         }
