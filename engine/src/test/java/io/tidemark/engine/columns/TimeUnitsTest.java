@@ -14,6 +14,7 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;

@@ -91,6 +91,18 @@ class PartTest {
     }
 
     @Test
+    void theRecordKeysOfAnOlderWritersPartAreNoOtherIndexsEntries() {
+        PartToken token = PartToken.parse(writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L})));
+        Sidecar sidecar = Sidecar.decode(store.get(token.sidecarLocation()), token.sidecarLocation());
+        sidecar.sections().remove(Long.MIN_VALUE);
+        store.put(token.sidecarLocation(), sidecar.encode());
+
+        IndexSpec other = new IndexSpec(BY_ID.id(), Layout.HASH, BY_POSTCODE.columns());
+        assertThatThrownBy(() -> load(new TableSpec("t1", 7, SCHEMA, List.of(other)), token.toString()))
+                .hasMessageContaining("its record keys are not the entries of index 3");
+    }
+
+    @Test
     void idsThatWereGivenOutAgainAreNotTakenForWhatTheWriterMeant() {
         String token = writer.write(TABLE, PartKind.ROWS, rows(new Object[] {"P", 1L}));
 
