@@ -7,7 +7,7 @@ import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds a read that needs more unsettled keys than a server may have, until settling has made room. */
 final class TailWait {
@@ -22,7 +22,7 @@ final class TailWait {
     private final Scheduler scheduler;
     private final TableSource source;
     private final long mostKeys;
-    private final Semaphore places = new Semaphore(MOST_WAITING);
+    private final AtomicInteger waiting = new AtomicInteger();
 
     /** All reads share one request, which may outlast them. */
     private CompletableFuture<Boolean> request = CompletableFuture.completedFuture(true);
@@ -35,13 +35,10 @@ final class TailWait {
 
     /** The tail of the state that it returns is still too long if there is no worker, if too many wait, or if the time ran out. */
     TableState forRoom(TableState first, long instant) {
-        if (!places.tryAcquire()) {
-            return first;
-        }
         try {
-            return awaitRoom(first, instant);
+            return waiting.incrementAndGet() > MOST_WAITING ? first : awaitRoom(first, instant);
         } finally {
-            places.release();
+            waiting.decrementAndGet();
         }
     }
 
