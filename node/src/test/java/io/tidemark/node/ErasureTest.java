@@ -205,6 +205,25 @@ class ErasureTest {
     }
 
     @Test
+    void aFailedIndexThatQuotesAPathIsNamed() throws IOException {
+        Api server = cluster.start("both");
+        Path original = parquet(server, cluster.lake().resolve("name=erased-customer/a.parquet"), "1,a\n");
+        Api table = server.createTable("orders", "", "id long", "name string");
+        table.importFiles(original).ok();
+        Files.delete(original);
+        table.post("/indexes", "{'name': 'i', 'columns': ['id']}").ok();
+        Api.eventually().until(() -> table.get("/indexes/i").text().contains("erased-customer"));
+        table.post("/repair", "{'give_up': ['" + original.toUri() + "']}").ok();
+
+        assertThat(reasons(purge(table))).containsExactly("path_values");
+
+        table.delete("/indexes/i").ok();
+        assertThat(reasons(purge(table))).isEmpty();
+        assertThat(new StoreAudit(cluster, List.of("erased-customer")).holders())
+                .isEmpty();
+    }
+
+    @Test
     void besideAFileThatCannotBeRead() throws IOException {
         Api server = cluster.start("both", "--level-delay-seconds", "1");
         Api table = server.createTable("people", "'key': ['id']", "id long", "name string");

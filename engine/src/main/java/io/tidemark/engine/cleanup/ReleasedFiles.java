@@ -96,7 +96,7 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
         return !PathColumns.of(state.header().properties()).isEmpty()
                 || state.files().byId().values().stream()
                         .anyMatch(file -> file.source().outsideStore()
-                                && FIRST_VALUE.matcher(file.source().location()).find())
+                                && hasValues(file.source().location()))
                 || !node.store().list(paths.released(), 1).isEmpty();
     }
 
@@ -132,7 +132,11 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
     }
 
     private static boolean hasValues(Released file) {
-        return FIRST_VALUE.matcher(file.location()).find();
+        return hasValues(file.location());
+    }
+
+    static boolean hasValues(String path) {
+        return FIRST_VALUE.matcher(path).find();
     }
 
     private static boolean isVeiled(Released file) {

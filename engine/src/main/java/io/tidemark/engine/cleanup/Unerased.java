@@ -128,6 +128,7 @@ public record Unerased(NodeContext node, TableState state) {
                 () -> unnamed(named),
                 () -> unfinished(named),
                 this::pathValues,
+                this::reasonsOfIndexes,
                 this::staged,
                 this::log,
                 this::imported));
@@ -287,6 +288,19 @@ public record Unerased(NodeContext node, TableState state) {
                                 Reason.UNREFERENCED,
                                 0,
                                 "a creation of this name wrote files here and has not committed: cleanup deletes them after a day"));
+    }
+
+    private Stream<Holder> reasonsOfIndexes() {
+        return state.indexes().values().stream()
+                .filter(index -> index.reason() instanceof String reason
+                        && ReleasedFiles.hasValues(reason)
+                        && state.retainedFiles()
+                                .noneMatch(file -> reason.contains(file.source().location())))
+                .map(index -> holder(
+                        TableLog.folderOf(state.id()),
+                        Reason.PATH_VALUES,
+                        0,
+                        "the failure of index '" + index.name() + "' names a file that has left: drop that index"));
     }
 
     private Holder pathValuesIn(String location) {
