@@ -20,7 +20,7 @@ OUTCOMES = {0: "did not show", 1: "shows"}
 
 
 def name_of(script: Path) -> str:
-    """As the README has it: core/11 for core/11-one-rotten-file-stops-settling.py."""
+    """As the README has it: damage/07 for damage/07-restore-cannot-choose-again.py."""
     words = script.stem.split("-")
     return f"{script.parent.name}/{'-'.join(words[:2] if words[0] == 'known' else words[:1])}"
 
@@ -40,7 +40,7 @@ def behaves_as_expected(script: Path, control: bool, timed: set[str]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="bin/test-known-bugs", description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="NAME", help="such as core or core/11; the default is all")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="such as history or history/06; the default is all")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect the script to pass")
     arguments = parser.parse_args()
 
