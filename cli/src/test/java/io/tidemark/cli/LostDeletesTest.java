@@ -120,6 +120,66 @@ class LostDeletesTest {
     }
 
     @Test
+    void noVectorIsMadeAgainBesideALostShardOfTheLog() throws IOException {
+        site.shell.ok("delete t --key 1");
+        foldAndClean();
+        site.close();
+        site = new Site(
+                folder,
+                folder.resolve("store"),
+                "--set=upkeep_millis=3600000",
+                "--set=file_rows=50",
+                "--set=task_rows=1280");
+        write(LongStream.concat(LongStream.of(2), LongStream.range(-100, 0)));
+        Site.eventually().until(() -> site.info("t").unsettledKeys() == 0);
+        Path vector = newest(".vectors");
+        Path shard = newest(".deaths");
+        site.close();
+        Files.move(vector, folder.resolve("vector"));
+        Files.move(shard, folder.resolve("shard"));
+        start();
+
+        site.shell.fails(
+                1,
+                "repair t",
+                vector.getFileName().toString(),
+                shard.getFileName().toString());
+
+        Files.move(folder.resolve("vector"), vector);
+        Files.move(folder.resolve("shard"), shard);
+        site.shell.ok("repair t");
+        assertThat(site.ids("scan t")).doesNotContain(1L).containsOnlyOnce(2L);
+    }
+
+    @Test
+    void theKeysOfRowsAreNotGivenUpWithoutTheirFile() throws IOException {
+        Path file = site.put("more/upsert.parquet", 2001, 2005);
+        site.shell.ok("import t " + file + " --upsert");
+        site.shell.ok("delete t --key 2001");
+        String lost = lose(".keys");
+        Files.move(file, folder.resolve("away"));
+
+        site.shell.fails(4, "repair t --give-up " + lost, file.toString());
+
+        Files.move(folder.resolve("away"), file);
+        site.shell.ok("repair t");
+        assertThat(site.ids("scan t")).contains(2002L).doesNotContain(2001L);
+    }
+
+    @Test
+    void theKeysOfRowsAreGivenUpWithTheirFile() throws IOException {
+        Path file = site.put("more/upsert.parquet", 1, 5);
+        site.shell.ok("import t " + file + " --upsert");
+        site.shell.ok("delete t --key 1");
+        String lost = lose(".keys");
+        Files.delete(file);
+
+        site.shell.ok("repair t --give-up " + lost + " --give-up " + file);
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut(1));
+    }
+
+    @Test
     void aSoundVectorCannotBeGivenUp() throws IOException {
         site.shell.ok("delete t --key 1");
         foldAndClean();
@@ -149,6 +209,11 @@ class LostDeletesTest {
 
     private void start() throws IOException {
         site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=file_rows=50");
+    }
+
+    private void write(LongStream ids) {
+        site.shell.ok(
+                "write t - --format csv", ids.mapToObj(id -> id + "\n").collect(Collectors.joining("", "id\n", "")));
     }
 
     private void foldAndClean() {

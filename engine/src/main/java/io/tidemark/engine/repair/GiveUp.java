@@ -47,10 +47,28 @@ public record GiveUp(Term term, boolean vouched) {
                         List.copyOf(ofDeletes.entrySet()),
                         PARALLEL_FILES,
                         read -> lastingDamage(state, read.getKey(), locations, read.getValue()));
+        ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
         new EarlyExpiry(term).withdraw(files, Map.of());
         if (!ofDeletes.isEmpty()) {
             new LivenessRepair(term).giveUp(ofDeletes.keySet());
         }
+    }
+
+    /** Later deletes find a new file's rows by its key set alone, so the file cannot stay without one. */
+    private boolean remakeKeysOfKeptRows(TableState state, String location, Set<String> givenUp) {
+        LostKeys keys = new LostKeys(term);
+        Optional<String> kept = keys.filesOf(state, location)
+                .filter(file -> state.retains(file.id()))
+                .map(file -> file.source().location())
+                .filter(file -> !givenUp.contains(file))
+                .findFirst();
+        if (kept.isPresent() && !keys.remake(location)) {
+            throw refusal(
+                    location,
+                    "it holds the keys of " + uriOf(kept.get())
+                            + ", and they cannot be read again from there. Restore either, or give up both together.");
+        }
+        return kept.isPresent();
     }
 
     private Set<String> locationsOf(List<String> names, TableState state, Set<String> others) {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -45,7 +46,10 @@ public record LivenessRepair(Term term) {
                 .filter(damage -> !new LostKeys(term).remake(damage.location()))
                 .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
-        if (!lost.isEmpty() && state.following() == null) {
+        // An object that the store only fails to give may come back, but the instants that a new vector expires do not.
+        boolean mayComeBack = damaged.stream()
+                .anyMatch(damage -> damage.getCause() instanceof TidemarkException fault && ReadFaults.isOne(fault));
+        if (!lost.isEmpty() && !mayComeBack && state.following() == null) {
             try {
                 new LostDeletes(term, lost).remakeVectors();
             } catch (DamagedObjectException other) {

@@ -102,8 +102,9 @@ record LostDeletes(Term term, Set<String> lost) {
                                 new DeleteLogRun(run.through(), run.sinceMillis(), run.reviewed(), soundShards(run)))
                         .toList(),
                 state.tail().log().through());
+        // Only a whole log tells which of a file's superseded rows were in its vector.
         List<DataFile> harmed = live.stream()
-                .filter(file -> lostVector(file) || (withLog && lostLog.test(file)))
+                .filter(file -> lostLog.test(file) ? withLog : lostVector(file))
                 .toList();
         TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
         return job.awaitAll(Groups.ofRows(harmed, FindSuperseded.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()

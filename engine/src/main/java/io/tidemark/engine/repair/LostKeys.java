@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +55,8 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
             return false;
         }
         KeysRef keys = parts.getFirst().keys();
-        DataFile file = state.files().addedAt(parts.getFirst().instant()).stream()
-                .filter(added -> added.compareWith(parts.getFirst()) == 0 && added.rows() == keys.count())
+        DataFile file = filesOf(state, location)
+                .filter(added -> added.rows() == keys.count())
                 .findFirst()
                 .orElse(null);
         Readers readers = Readers.of(term.node()).afresh();
@@ -76,6 +77,15 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
             state.indexes().keySet().forEach(index -> IndexTasks.reportDamage(term, index, location));
         });
         return Objects.requireNonNull(remade.get()).isPresent();
+    }
+
+    /** The files whose rows have their keys in this object. */
+    Stream<DataFile> filesOf(TableState state, String location) {
+        return new LivenessObjects(term, state)
+                .parts().stream()
+                        .filter(part -> part.keys().slice().location().equals(location))
+                        .flatMap(part -> state.files().addedAt(part.instant()).stream()
+                                .filter(added -> added.compareWith(part) == 0));
     }
 
     private Optional<DamagedObjectException> damageOf(TableState state, String location, Runnable read) {
