@@ -152,6 +152,30 @@ class LostDeletesTest {
     }
 
     @Test
+    void aSecondGiveUpKillsNoRowThatTheFirstLeftBesideAnOlderOne() throws IOException {
+        for (long first : List.of(2000L, 3000L)) {
+            for (long from = first; from < first + 45; from += 5) {
+                write(LongStream.range(from, from + 5));
+            }
+            write(LongStream.concat(LongStream.of(5000), LongStream.range(first + 45, first + 49)));
+            foldAndClean();
+        }
+        site.shell.ok("delete t --key 3001");
+        foldAndClean();
+        String newer = lose(".vectors");
+        String older = lose(".vectors");
+        site.shell.ok("repair t --give-up " + older + " --give-up " + newer);
+        assertThat(site.ids("scan t")).filteredOn(id -> id == 5000).hasSize(2);
+        site.shell.ok("delete t --key 3002");
+        foldAndClean();
+        String lost = lose(".vectors");
+
+        site.shell.ok("repair t --give-up " + lost);
+
+        assertThat(site.ids("scan t")).filteredOn(id -> id == 5000).hasSize(2);
+    }
+
+    @Test
     void theKeysOfRowsAreNotGivenUpWithoutTheirFile() throws IOException {
         Path file = site.put("more/upsert.parquet", 2001, 2005);
         site.shell.ok("import t " + file + " --upsert");

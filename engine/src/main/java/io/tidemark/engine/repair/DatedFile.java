@@ -3,7 +3,6 @@ package io.tidemark.engine.repair;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import java.util.function.BooleanSupplier;
 
 /**
  * A file, and what a table's state tells of when its rows were written.
@@ -30,16 +29,12 @@ record DatedFile(DataFile file, long oldestWrite, long newestWrite, long knownTh
     }
 
     /** Whether one of its rows is sure to have superseded a row with the same key in another file, or in this one. */
-    boolean supersedes(int position, DatedFile other, int otherPosition, BooleanSupplier knownDead) {
+    boolean supersedes(int position, DatedFile other, int otherPosition) {
         if (file.addedAt() == other.file.addedAt()) {
             return oldestWrite == file.addedAt()
                     && Address.of(file.id(), position) > Address.of(other.file.id(), otherPosition);
         }
-        // Had the other row come later, the delete of this one would be known. Imported duplicates may both be live.
-        return oldestWrite > other.newestWrite
-                || ((oldestWrite > 0 || other.oldestWrite > 0)
-                        && newestWrite > 0
-                        && knownThrough >= other.newestWrite
-                        && !knownDead.getAsBoolean());
+        // That one of the two is not known to be dead proves nothing, since its delete may have been given up.
+        return oldestWrite > other.newestWrite;
     }
 }

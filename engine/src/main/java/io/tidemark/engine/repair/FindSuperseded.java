@@ -101,15 +101,13 @@ public record FindSuperseded(
 
     private void compare(Readers readers, DigestRows rows, List<Found> found, DatedFile other) {
         readers.scheduler().giveWay();
-        DeletionVector deadOfOther = knownDeletes(readers, other);
         readers.forEachKey(other.file(), keyColumns, (position, bytes, start, end) -> {
             long hash = KeyHash.of(bytes, start, end);
             for (int row = rows.firstFrom(hash); row < rows.size() && rows.key(row) == hash; row++) {
                 Found some = found.get((int) Address.fileId(rows.value(row)));
                 int own = Address.position(rows.value(row));
                 if (!some.folded().get(own)
-                        && other.supersedes(
-                                position, some.dated(), own, () -> deadOfOther.kills(position, Long.MAX_VALUE))
+                        && other.supersedes(position, some.dated(), own)
                         && rows.digest(row).equals(KeyDigest.of(bytes, start, end))) {
                     some.dead().set(own);
                     some.folded().set(own, wasFolded(some, own, other.newestWrite()));
