@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ThrottledException;
 import io.tidemark.store.s3.S3Errors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -313,6 +314,12 @@ class S3BadRepliesTest {
         assertThatThrownBy(() -> store.put("key", new byte[1]))
                 .isNotInstanceOf(DeniedException.class)
                 .matches(S3Errors::mayPass);
+    }
+
+    @Test
+    void throttlingIsToldApartFromAFailure() {
+        script.add(xml(503, "<Error><Code>SlowDown</Code></Error>"));
+        assertThatThrownBy(() -> store.read(MIDDLE)).isInstanceOf(ThrottledException.class);
     }
 
     @Test

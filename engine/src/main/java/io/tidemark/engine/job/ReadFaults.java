@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.ThrottledException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.store.Locations;
@@ -162,6 +163,7 @@ public final class ReadFaults {
         long startNanos = node.scheduler().nanoTime();
         Fault fault = look(location, offsetOfFault(location));
         for (int looks = 1; fault != null; looks++) {
+            requireUnthrottled(fault, location);
             Duration needed = timeToProve(fault, location, witnesses(state, location, suspects), patience);
             if (known
                     || (looks >= LEAST_LOOKS
@@ -177,6 +179,21 @@ public final class ReadFaults {
         }
         proven.remove(location);
         return Optional.empty();
+    }
+
+    /** A store throttles by prefix, so that it serves other objects proves nothing then. */
+    private void requireUnthrottled(Fault fault, String location) {
+        if (fault.error() instanceof ThrottledException throttled) {
+            throw throttled;
+        }
+        try {
+            // The reply to a HEAD has no body that could say why it failed.
+            node.store().read(new Slice(location, fault.offset(), 1));
+        } catch (TidemarkException e) {
+            if (e instanceof ThrottledException) {
+                throw e;
+            }
+        }
     }
 
     private Duration timeToProve(Fault fault, String location, List<String> witnesses, Patience patience) {

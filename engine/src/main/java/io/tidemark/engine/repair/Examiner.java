@@ -7,12 +7,14 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.schema.Column;
+import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.FilesAccepted;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Pin;
@@ -31,13 +33,32 @@ record Examiner(Term term) {
     /** Each batch has its own pin and record, so a long repair keeps its progress and does not hold up cleanup. */
     private static final int FILES_PER_BATCH = 1000;
 
-    record Finding(DataFile file, Examination examined) {}
+    record Finding(DataFile file, Examination examined) {
+        boolean missingFromAFolder() {
+            return Locations.isFileUri(file.source().location())
+                    && examined.problem().equals(MissingObjectException.PROBLEM);
+        }
+    }
 
     /** Returns what it found of the other files. With {@code trusted}, the same size and footer suffice. */
     List<Finding> accept(List<DataFile> files, List<Column> decoded, boolean trusted, Effort effort) {
         return Groups.ofSize(files, FILES_PER_BATCH).stream()
                 .flatMap(batch -> acceptReadable(batch, decoded, trusted, effort).stream())
                 .toList();
+    }
+
+    /** Whether the workers find the committed bytes in a file that this server cannot see. */
+    boolean workersRead(DataFile file) {
+        try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Effort.REQUESTED.patience())) {
+            ExamineFiles.Findings findings =
+                    job.await(job.run(new ExamineFiles(List.of(file), List.of()), new TaskGroup(Lane.UPKEEP)));
+            return findings.byFile().getFirst().likeness() == Examination.Likeness.SAME;
+        } catch (TidemarkException e) {
+            if (e instanceof DamagedObjectException || (ReadFaults.isOne(e) && ReadFaults.isDenial(e))) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /** A file that fails its task, by its store's fault or by its size, does not keep the others from being examined. */

@@ -94,14 +94,26 @@ public record GiveUp(Term term, boolean vouched) {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        Set<Long> unsound = new Examiner(term)
-                .accept(forWorkers, state.schema().columns(), false, Effort.REQUESTED).stream()
-                        .map(finding -> finding.file().id())
-                        .collect(Collectors.toSet());
+        Examiner examiner = new Examiner(term);
+        List<Examiner.Finding> findings =
+                examiner.accept(forWorkers, state.schema().columns(), false, Effort.REQUESTED);
+        Set<Long> unsound =
+                findings.stream().map(finding -> finding.file().id()).collect(Collectors.toSet());
         for (DataFile file : forWorkers) {
             if (!unsound.contains(file.id())) {
                 throw refusal(file.source().location(), "it can be read");
             }
+        }
+        // This server may be alone in lacking a permission or a mount.
+        Stream<DataFile> denied = files.stream().filter(file -> !unsound.contains(file.id()));
+        Stream<DataFile> unmounted =
+                findings.stream().filter(Examiner.Finding::missingFromAFolder).map(Examiner.Finding::file);
+        List<DataFile> unseen = Stream.concat(denied, unmounted).toList();
+        List<Boolean> readable = term.scheduler().map(unseen, PARALLEL_FILES, examiner::workersRead);
+        if (readable.contains(true)) {
+            throw refusal(
+                    unseen.get(readable.indexOf(true)).source().location(),
+                    "a worker can read it, though the server cannot. Check the server's permissions and mounts.");
         }
     }
 

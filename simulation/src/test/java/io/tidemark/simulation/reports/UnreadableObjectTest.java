@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ThrottledException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Repair;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The store fails on some objects with the same errors as in an outage. */
@@ -173,6 +175,70 @@ class UnreadableObjectTest {
     }
 
     @Test
+    void aBuildOutlastsTheThrottlingOfOneFile() {
+        withImports(story -> {
+            String file = firstFile(story);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            reads(file::equals),
+                            _ -> new ThrottledException("Cannot read " + file + ": slow down", new IOException()),
+                            Duration.ofMinutes(3));
+
+            story.build(Layout.SORTED, "tag");
+
+            assertThat(story.equalTo("tag", "a")).containsExactly(1);
+        });
+    }
+
+    @Test
+    void aPlainRepairExpiresNothingForAVectorThatMayComeBack() {
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS.with(Map.of("file_rows", "1")), story -> {
+            importFiles(
+                    story,
+                    story.client.writeFile(
+                            Story.TAGGED,
+                            IntStream.range(1, 100).mapToObj(id -> row(id, "a")).toList()));
+            story.write(row(1, "again"));
+            story.compact();
+            long horizon = story.state().horizon();
+            breakReads(story, location -> location.endsWith(".vectors"), Duration.ofMinutes(2));
+
+            assertThatThrownBy(() -> insist(story, () -> story.client.execute(new Repair(List.of(), false, false))))
+                    .hasMessageContaining(".vectors");
+
+            assertThat(story.state().horizon()).isEqualTo(horizon);
+        });
+    }
+
+    @Test
+    void aFileThatOnlyTheServerIsDeniedCannotBeGivenUp() {
+        withImports(story -> {
+            String file = firstFile(story);
+            deny(story, file, reads(file::equals).and(Story.workerReads(file).negate()), FOR_GOOD);
+
+            story.meanwhile(client -> client.execute(giveUp(file)));
+            story.client.process().sleep(Duration.ofMinutes(3));
+
+            assertThat(story.state().retains(0)).isTrue();
+        });
+    }
+
+    @Test
+    void aFileThatAllAreDeniedCanBeGivenUp() {
+        withImports(story -> {
+            String file = firstFile(story);
+            story.write(row(1, "again"));
+            deny(story, file, FOR_GOOD);
+            story.cluster.oracle().allowRetention(0);
+
+            story.meanwhile(client -> client.execute(giveUp(file)));
+
+            story.await("the give-up", () -> !story.state().retains(0));
+        });
+    }
+
+    @Test
     void aBuildFailsOnAFileThatStaysDeniedOrRotten() {
         for (boolean denied : List.of(true, false)) {
             withImports(story -> {
@@ -218,13 +284,14 @@ class UnreadableObjectTest {
     }
 
     private static void deny(Story story, String file, Duration duration) {
+        deny(story, file, reads(file::equals), duration);
+    }
+
+    private static void deny(Story story, String file, Predicate<Call> calls, Duration duration) {
         TidemarkException denial = new DeniedException("Cannot read " + file + ": Access Denied", new IOException());
         story.cluster
                 .faults()
-                .refuse(
-                        reads(file::equals),
-                        _ -> new DamagedObjectException(file, "access to it is denied", denial),
-                        duration);
+                .refuse(calls, _ -> new DamagedObjectException(file, "access to it is denied", denial), duration);
     }
 
     private static Predicate<Call> reads(Predicate<String> locations) {

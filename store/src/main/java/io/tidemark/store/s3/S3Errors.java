@@ -2,6 +2,7 @@ package io.tidemark.store.s3;
 
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ThrottledException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
@@ -31,6 +32,9 @@ public final class S3Errors {
             return request.get();
         } catch (SdkException | UncheckedIOException e) {
             String message = "Cannot " + verb + " " + object + ": " + e.getMessage();
+            if (e instanceof S3Exception reply && (reply.isThrottlingException() || isKmsBusy(reply))) {
+                throw new ThrottledException(message, e);
+            }
             throw e instanceof S3Exception reply && denies(reply)
                     ? new DeniedException(message, e)
                     : ErrorCode.UNAVAILABLE.error(message, e);
