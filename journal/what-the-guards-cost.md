@@ -11,5 +11,7 @@ The command and the latest runs are in [the manual](../docs/performance.md#what-
 | Key lookup p50, ms | 10.6, 13.9, 15.4 | 9.6, 11.8, 17.8 |
 | Key lookup p99, ms | 36, 50, 60 | 33, 42, 85 |
 
+A second set, before the fixes to erasure, damage and checksums, had imports of 1.46 to 1.96 s and a commit p99 of 87 to 101 ms, against 48 to 60.
+
 We did not time the fixes one by one. Our guess for the commit p99 is the 5% of writers that commit files, whose text is now read.
 The figure for importing 30 billion rows is from before that check, and will not hold.
