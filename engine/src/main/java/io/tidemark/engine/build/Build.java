@@ -47,12 +47,11 @@ final class Build {
     }
 
     private void backfill() {
-        Pacer pacer = new Pacer(term, index.id());
-        try (Job job = Job.backfilling(term, index.id());
-                var _ = pacer.failIfLimitFalls(job)) {
+        try (Job job = Job.backfilling(term, index.id())) {
             Backfill progress = current().backfill().divided()
                     ? term.confirmedState().index(index.id()).backfill()
                     : divide(job);
+            Pacer pacer = new Pacer(term, index.id());
             // Segments are queued in turn, so that while one waits for its last tasks, the next has work for the slots.
             Deque<CompletableFuture<?>> begun = new ArrayDeque<>();
             for (Segment segment : progress.segments().values()) {

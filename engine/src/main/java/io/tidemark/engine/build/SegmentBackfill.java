@@ -65,12 +65,7 @@ final class SegmentBackfill {
 
         for (Gap gap : gaps) {
             job.check();
-            sorting.put(
-                    gap.fromId(),
-                    job.vital(sortInTime(segment, rows, gap, group).thenApply(piece -> {
-                        job.record(new PieceSorted(index.id(), segment.fromId(), piece));
-                        return piece.run();
-                    })));
+            sorting.put(gap.fromId(), job.vital(sortInTime(segment, rows, gap, group)));
         }
         term.board().seal(group);
         return List.copyOf(sorting.values());
@@ -161,19 +156,28 @@ final class SegmentBackfill {
         }
     }
 
-    private CompletableFuture<Segment.Piece> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
+    private CompletableFuture<Run> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
         if (gap.begun() instanceof Run begun) {
             return steps.finish(
                             segment.fromId(),
                             new Segment.Piece(gap.fromId(), gap.toId(), begun, true),
                             row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row),
                             group)
-                    .thenApply(run -> new Segment.Piece(gap.fromId(), gap.toId(), run));
+                    .thenApply(run -> record(segment, new Segment.Piece(gap.fromId(), gap.toId(), run)));
         }
         long rows = retainedRows(gap.fromId(), gap.toId());
-        pacer.pay(job, rows);
+        Pacer.Payment payment = pacer.pay(job, rows);
         boolean whole = gap.fromId() == segment.fromId() && gap.toId() == segment.toId();
-        return sort(gap, sizes(segmentRows).purpose(whole, rows), group);
+        return sort(gap, sizes(segmentRows).purpose(whole, rows), group).thenApply(piece -> {
+            Run run = record(segment, piece);
+            payment.taskEnded();
+            return run;
+        });
+    }
+
+    private Run record(Segment segment, Segment.Piece piece) {
+        job.record(new PieceSorted(index.id(), segment.fromId(), piece));
+        return piece.run();
     }
 
     /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */

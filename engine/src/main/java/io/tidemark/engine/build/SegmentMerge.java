@@ -89,9 +89,13 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         for (int place : places) {
             CompletableFuture<List<Shard>> result = Objects.requireNonNull(merged.get(wanted.get(place)));
             if (!result.isDone()) {
-                pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
+                Pacer.Payment payment =
+                        pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
                 tasks.start(place, group, result).whenComplete((shards, failure) -> {
                     var unused = failure == null ? result.complete(shards) : result.completeExceptionally(failure);
+                    if (failure == null) {
+                        payment.taskEnded();
+                    }
                 });
             }
         }

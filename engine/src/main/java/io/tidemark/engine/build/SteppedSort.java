@@ -49,7 +49,7 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
             // Equal steps, so that the last is not tiny.
             int rest = file.rows() - from;
             int to = from + (int) Math.ceilDiv(rest, Math.ceilDiv(rest, most));
-            pacer.pay(job, term.state().retains(file.id()) ? to - from : 0);
+            Pacer.Payment payment = pacer.pay(job, term.state().retains(file.id()) ? to - from : 0);
             sorted = job.vital(sorted.thenCombine(sort(file, from, to, group), (before, more) -> {
                 List<Shard> shards =
                         Stream.concat(before.shards().stream(), more.stream()).toList();
@@ -57,6 +57,7 @@ record SteppedSort(Term term, Job job, IndexSpec index, Pacer pacer) {
                 if (to < file.rows()) {
                     job.record(new PieceSorted(
                             index.id(), segment, new Segment.Piece(begun.fromId(), begun.toId(), run, true)));
+                    payment.taskEnded();
                 }
                 return run;
             }));

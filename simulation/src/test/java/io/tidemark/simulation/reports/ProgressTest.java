@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Background work keeps its pace when requests are slow and sequencers change. All times are simulated. */
@@ -144,6 +145,26 @@ class ProgressTest {
 
             assertThat(story.state().index("tag").backfill().rowsSorted() - before)
                     .isBetween(10L, 30L + 2 * 12);
+            delaying = false;
+            story.awaitIndexes();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50000000, 49000000", "0, 1"})
+    void aBuildGoesOnWhileItsLimitFallsMoreOftenThanATaskEnds(long high, long low) {
+        Story.tell(1, APPENDING, Retention.DEFAULT, NO_UPKEEP.with(Map.of("task_rows", "8")), story -> {
+            IntStream.range(0, 30).forEach(i -> story.write(rows(10 * i, 10)));
+            delayEach(story, Story.workerStores(".run"), Duration.ofSeconds(1));
+            story.plan(Layout.SORTED, "tag");
+            long id = story.state().index("tag").id();
+
+            for (int i = 0; i < 200; i++) {
+                story.client.execute(new LimitIndex(id, i % 2 == 0 ? low : high));
+                story.client.process().sleep(Duration.ofMillis(100));
+            }
+
+            assertThat(story.state().index("tag").backfill().rowsSorted()).isGreaterThanOrEqualTo(60);
             delaying = false;
             story.awaitIndexes();
         });
