@@ -149,6 +149,11 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         return Json.parse(send(url, new HttpGet(url + "/v1/nodes"), timeout)).findValuesAsText("url");
     }
 
+    /** Whether a server of release 0.3.0 or earlier answers there, and uses this node's store. */
+    public boolean isOlderServer(String url) {
+        return acquaintances instanceof Acquaintances known && known.isOlderServer(url);
+    }
+
     /** False for a server of another store. */
     public boolean healthy(String url, Duration timeout) {
         try {

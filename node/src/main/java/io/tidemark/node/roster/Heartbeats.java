@@ -8,6 +8,7 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,6 +42,10 @@ public final class Heartbeats implements AutoCloseable {
     }
 
     public void start() {
+        scheduler.start(() -> {
+            lifetime.attempt("Looking for older servers", () -> roster.foundAtStart(anOlderServerAnswers()));
+            roster.foundAtStart(false);
+        });
         lifetime.repeat("Finding servers", DIRECTORY_INTERVAL, this::findServers);
         lifetime.repeat("Greeting servers", INTERVAL, () -> {
             roster.review();
@@ -60,6 +65,13 @@ public final class Heartbeats implements AutoCloseable {
             }
             route.action().handle(exchange);
         });
+    }
+
+    private boolean anOlderServerAnswers() {
+        List<CompletableFuture<Boolean>> answers = directory.get().stream()
+                .map(url -> scheduler.fork(() -> transport.isOlderServer(url)))
+                .toList();
+        return answers.stream().anyMatch(scheduler::await);
     }
 
     private void findServers() {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Roster implements Membership {
     private static final Duration SILENCE = Duration.ofSeconds(4);
     private static final Duration GONE_REMEMBERED_FOR = Duration.ofDays(1);
+    private static final Duration LONGEST_ROLL_CALL = Duration.ofSeconds(5);
     private static final int MOST_GONE = 1000;
 
     /** One life of a node. The times are this server's. */
@@ -26,6 +28,7 @@ public final class Roster implements Membership {
     private final int readableLevel;
     private final Duration levelDelay;
     private final Map<String, Member> byHeader = new ConcurrentHashMap<>();
+    private final CompletableFuture<Boolean> olderServerAtStart = new CompletableFuture<>();
     private long listeningSinceNanos;
     private volatile long reviewedNanos;
     private volatile int agreedLevel = FeatureLevel.FIRST;
@@ -83,6 +86,17 @@ public final class Roster implements Membership {
                 .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
                 .mapToInt(member -> member.nodeHeader().level())
                 .reduce(own.level(), Math::min);
+    }
+
+    /** The first answer stands. */
+    void foundAtStart(boolean olderServer) {
+        olderServerAtStart.complete(olderServer);
+    }
+
+    @Override
+    public boolean startedBesideOlderServer() {
+        // A server that takes so long to answer may be an older one.
+        return !clock.awaitDone(olderServerAtStart, LONGEST_ROLL_CALL) || olderServerAtStart.resultNow();
     }
 
     public List<Member> present() {

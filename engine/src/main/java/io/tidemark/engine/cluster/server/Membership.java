@@ -23,6 +23,14 @@ public interface Membership {
         return readableLevel();
     }
 
+    /**
+     * Whether a server of release 0.3.0 or earlier was running when this one started. Such a server is heard only seconds later,
+     * so this may wait for the listed servers to be asked.
+     */
+    default boolean startedBesideOlderServer() {
+        return false;
+    }
+
     /** The highest feature level that every node can read. */
     default int agreedLevel() {
         return FeatureLevel.FIRST;

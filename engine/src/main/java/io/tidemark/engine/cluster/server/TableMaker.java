@@ -59,9 +59,10 @@ record TableMaker(Host host, HostedTables tables) {
     private TableHeader withFeatures(TableHeader header) {
         Membership membership = host.placement().membership();
         TableHeader leveled = header.atLevel(membership.agreedLevel());
-        return Math.max(leveled.level(), membership.lowestLevelHeard()) >= SnapshotIds.FEATURE_LEVEL
-                ? SnapshotIds.derivedFrom(0, leveled)
-                : leveled;
+        boolean derived = leveled.level() >= SnapshotIds.FEATURE_LEVEL
+                || (!membership.startedBesideOlderServer()
+                        && membership.lowestLevelHeard() >= SnapshotIds.FEATURE_LEVEL);
+        return derived ? SnapshotIds.derivedFrom(0, leveled) : leveled;
     }
 
     private int nextGeneration(String name) {
