@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,9 +19,12 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
     /** Hudi's partitions may have any name, but each holds this file. */
     private static final String HUDI_PARTITION = ".hoodie_partition_metadata";
 
-    private static final Pattern MANIFEST_LIST = Pattern.compile(".*/snap-[^/]*\\.avro");
-    private static final Pattern MANIFEST = Pattern.compile(".*(-m[0-9]+\\.avro|\\.metadata\\.json)");
-    private static final int METADATA_FILES_SEEN = 100;
+    /** As Iceberg's writers and our exports name them. */
+    private static final Pattern MANIFEST_LIST = Pattern.compile(".*/snap(shot)?-[^/]*\\.avro");
+
+    private static final Pattern MANIFEST = Pattern.compile(".*/[0-9a-f-]{36}-m[0-9]+\\.avro");
+    private static final Pattern OF_ICEBERG = Pattern.compile(".*(\\.avro|\\.metadata\\.json)(\\.crc)?");
+    private static final int METADATA_FILES_SEEN = 10_000;
 
     /** Why the listed files of a folder cannot be taken for its rows. */
     Optional<String> objection(String folder, List<ObjectInfo> listed) {
@@ -49,13 +54,23 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
         return Optional.empty();
     }
 
-    /** A single snapshot, such as an export has, has replaced nothing. */
+    /** One snapshot with one manifest has neither replaced nor deleted anything, since deletes have manifests of their own. */
     private boolean hasIcebergHistory(String metadata) {
-        List<String> names = store.list(metadata, METADATA_FILES_SEEN).stream()
-                .map(ObjectInfo::location)
-                .toList();
+        List<String> names;
+        try {
+            names = store.list(metadata, METADATA_FILES_SEEN).stream()
+                    .map(ObjectInfo::location)
+                    .toList();
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.INVALID) {
+                throw e;
+            }
+            // It has links, which Iceberg never makes.
+            return false;
+        }
         return names.stream().filter(MANIFEST_LIST.asMatchPredicate()).count() > 1
-                || (names.size() == METADATA_FILES_SEEN && names.stream().anyMatch(MANIFEST.asMatchPredicate()));
+                || names.stream().filter(MANIFEST.asMatchPredicate()).count() > 1
+                || (names.size() == METADATA_FILES_SEEN && names.stream().allMatch(OF_ICEBERG.asMatchPredicate()));
     }
 
     private static boolean anyHas(List<ObjectInfo> listed, String name) {

@@ -190,6 +190,36 @@ class ImportPolicyTest {
     }
 
     @Test
+    void hadoopsChecksumsHideNoHistory() throws IOException {
+        parquet("lake/t/data/a");
+        for (int commit = 0; commit < 120; commit++) {
+            file("lake/t/metadata/.snap-" + commit + "-1-a.avro.crc");
+            file("lake/t/metadata/snap-" + commit + "-1-a.avro");
+        }
+        assertFails(ErrorCode.INVALID, "Iceberg", () -> policy.expand(store, lake + "/t/data"));
+    }
+
+    @Test
+    void oneSnapshotWithTwoManifestsMayHaveDeletes() throws IOException {
+        parquet("lake/t/data/a");
+        file("lake/t/metadata/snap-1-1-a.avro");
+        file("lake/t/metadata/3f2b8c1e-5d4a-4b6f-9e7d-1a2b3c4d5e6f-m0.avro");
+        file("lake/t/metadata/4f2b8c1e-5d4a-4b6f-9e7d-1a2b3c4d5e6f-m0.avro");
+        assertFails(ErrorCode.INVALID, "Iceberg", () -> policy.expand(store, lake + "/t/data"));
+    }
+
+    @Test
+    void anotherProgramsMetadataIsNoLog() throws IOException {
+        String data = parquet("lake/t/data/a");
+        for (int day = 0; day < 120; day++) {
+            file("lake/t/metadata/" + day + ".metadata.json");
+        }
+        assertThat(policy.expand(store, lake + "/t/data")).containsExactly(data);
+        Files.createSymbolicLink(lake.resolve("t/metadata/latest"), lake.resolve("gone"));
+        assertThat(policy.expand(store, lake + "/t/data")).containsExactly(data);
+    }
+
+    @Test
     void aPlainFileCalledMetadataIsNoLog() throws IOException {
         file("lake/t/metadata");
         String data = parquet("lake/t/data/a");

@@ -77,9 +77,12 @@ public final class TimeUnits {
             if (since.getValue() <= instant
                     && fields.contains(use.field)
                     && units.putIfAbsent(use.field, use.unit) instanceof String other) {
-                return Optional.of("Cannot read '" + use.field + "' of table '" + table.name()
-                        + "': some of its times of day count " + other + " and others " + use.unit
-                        + ", since release 0.1.0 kept each file's unit. Import the files into a new table.");
+                // The rows of one unit may all be replaced by the next read.
+                known = null;
+                return Optional.of(
+                        "Cannot read '" + use.field + "' of table '" + table.name()
+                                + "': some of its times of day count " + other + " and others " + use.unit
+                                + ", since release 0.1.0 kept each file's unit. Import the files into a new table, or write those rows again and run `tidemark compact`.");
             }
         }
         return Optional.empty();
@@ -165,6 +168,9 @@ public final class TimeUnits {
                 context.scheduler().map(files, PARALLEL_READS, file -> storedUnits(file.source()));
         for (int i = 0; i < files.size(); i++) {
             DataFile file = files.get(i);
+            if (file.deadRows() == file.rows()) {
+                continue;
+            }
             stored.get(i).forEach((field, unit) -> {
                 if (fields.contains(field)) {
                     since.merge(

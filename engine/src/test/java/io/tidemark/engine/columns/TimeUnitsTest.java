@@ -8,6 +8,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -130,6 +131,25 @@ class TimeUnitsTest {
         server.execute("t", partitions.resolve("t", new Commit("later", List.of(), List.of(save("ns")), false)));
         partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD));
         assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000, NANOSECONDS / 1000);
+    }
+
+    @Test
+    void aUnitWhoseRowsWereAllReplacedCountsNoMore() {
+        server.dropTable(server.table("t"), false, Caller.PRESENT);
+        Schema keyed = Schemas.create(
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("at", "long", false)),
+                List.of("id"));
+        server.createTable(new TableDefinition("t", keyed, Retention.DEFAULT));
+        importAsTheFirstRelease(List.of("ns"));
+        server.execute("t", new Commit("later", List.of(), List.of(save("us")), true));
+        assertThatThrownBy(() -> times(ReadOptions.LATEST)).hasMessageContaining("tidemark compact");
+
+        try (Worker worker = new Worker(node, "worker", 2)) {
+            worker.start();
+            server.execute("t", new Compact(false));
+        }
+
+        assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000);
     }
 
     private byte[] handle(byte[] message) {
