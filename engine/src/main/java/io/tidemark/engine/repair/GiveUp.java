@@ -32,12 +32,20 @@ import java.util.stream.Stream;
 public record GiveUp(Term term, boolean vouched) {
     private static final int PARALLEL_FILES = 4;
 
+    /** Earlier workers remember for good where a key's dead rows lie, and settle no later delete there. */
+    private static final int LEVEL_OF_REVIVALS = 3;
+
     /** It refuses all if one of them can be read, or may be again soon. */
     public void of(List<String> names) {
         TableState state = term.confirmedState();
         Map<String, Runnable> ofDeletes = new LivenessObjects(term, state).reads();
         Set<String> locations = locationsOf(names, state, ofDeletes.keySet());
         ofDeletes.keySet().retainAll(locations);
+        if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
+            throw refusal(
+                    String.join(", ", ofDeletes.keySet()),
+                    "a node of an earlier release is running, or was a short while ago, and could miss later deletes of the rows that come back. Upgrade every node first.");
+        }
         List<DataFile> files = state.retainedFiles()
                 .filter(file -> locations.contains(file.source().location()))
                 .toList();

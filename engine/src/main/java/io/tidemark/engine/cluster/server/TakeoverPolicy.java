@@ -197,7 +197,12 @@ final class TakeoverPolicy {
         Sequencer sequencer = fence(end);
         ownEpoch = sequencer.state().leader().epoch();
         leadership = Leadership.begin(
-                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
+                new Term(
+                        host.node(),
+                        sequencer,
+                        host.board(),
+                        new Lifetime(scheduler, sequencer.ended()),
+                        () -> host.placement().membership().lowestLevelHeard()),
                 timeline,
                 host.writes(),
                 host.imports(),

@@ -1,0 +1,91 @@
+package io.tidemark.engine.repair;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.Transport;
+import io.tidemark.engine.cluster.server.Membership;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.Retention;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GiveUpTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final AtomicInteger lowestLevel = new AtomicInteger(2);
+    private final Server server = new Server(
+            node((_, message, _) -> message), "server", new ImportPolicy(List.of(), List.of()), new Membership() {
+                @Override
+                public int lowestLevelHeard() {
+                    return lowestLevel.get();
+                }
+            });
+    private final Worker worker = new Worker(node((_, message, _) -> server.handle(message)), "worker", 1);
+
+    @AfterEach
+    void stop() {
+        worker.close();
+        server.close();
+        scheduler.close();
+    }
+
+    @Test
+    void noDeletesAreGivenUpBesideAnOlderNode() {
+        server.start();
+        Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", true)), List.of("id"));
+        TableSpec table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT))
+                .spec();
+        String part = new PartWriter(store, scheduler)
+                .write(
+                        table,
+                        PartKind.DELETES,
+                        List.<Object[]>of(new Object[] {1L}).iterator());
+        server.execute("t", new Commit("r", List.of(part), List.of(), false));
+        String keys = store.list("tables/", 100).stream()
+                .map(object -> object.location())
+                .filter(location -> location.endsWith(".part"))
+                .findFirst()
+                .orElseThrow();
+        store.delete(List.of(keys));
+        worker.start();
+        Repair giveUp = new Repair(List.of(keys), false, false);
+
+        assertThatThrownBy(() -> server.execute("t", giveUp)).hasMessageContaining("earlier release");
+
+        lowestLevel.set(FeatureLevel.NEWEST);
+        assertThatCode(() -> server.execute("t", giveUp)).doesNotThrowAnyException();
+    }
+
+    private NodeContext node(Transport transport) {
+        return new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, 1 << 20),
+                transport,
+                new SimpleMeterRegistry(),
+                Settings.DEFAULT.with(Map.of("upkeep_millis", "3600000")));
+    }
+}
