@@ -6,4 +6,6 @@
 
 **Fix.** The test requires both of the node's own timers at its priority, where it looked at one.
 
+Our first version also demanded a single "VM Thread", and failed when there were two, both rightly low. A new thread has its maker's name for a moment.
+
 **Cost.** None.

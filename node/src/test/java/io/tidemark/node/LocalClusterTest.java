@@ -66,7 +66,7 @@ class LocalClusterTest {
             assertThat(niceness(worker, "tidemark-timer"))
                     .filteredOn(nice -> nice == own)
                     .hasSizeGreaterThanOrEqualTo(2);
-            assertThat(niceness(worker, "VM Thread")).containsExactly(Math.max(own, 10));
+            assertThat(niceness(worker, "VM Thread")).containsOnly(Math.max(own, 10));
         } finally {
             cluster.down();
         }

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.util.List;
@@ -42,7 +43,7 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
                 break;
             }
             for (String log : isPartition(part) ? LOGS : List.<String>of()) {
-                if (!store.list(table + log, 1).isEmpty()) {
+                if (!namesIn(table + log, 1).isEmpty()) {
                     return decidedBy(table + log);
                 }
             }
@@ -56,21 +57,22 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
 
     /** One snapshot with one manifest has neither replaced nor deleted anything, since deletes have manifests of their own. */
     private boolean hasIcebergHistory(String metadata) {
-        List<String> names;
-        try {
-            names = store.list(metadata, METADATA_FILES_SEEN).stream()
-                    .map(ObjectInfo::location)
-                    .toList();
-        } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.INVALID) {
-                throw e;
-            }
-            // It has links, which Iceberg never makes.
-            return false;
-        }
+        List<String> names = namesIn(metadata, METADATA_FILES_SEEN);
         return names.stream().filter(MANIFEST_LIST.asMatchPredicate()).count() > 1
                 || names.stream().filter(MANIFEST.asMatchPredicate()).count() > 1
                 || (names.size() == METADATA_FILES_SEEN && names.stream().allMatch(OF_ICEBERG.asMatchPredicate()));
+    }
+
+    /** None in a folder with links, which no such table has, or in one that these credentials may not list. */
+    private List<String> namesIn(String folder, int limit) {
+        try {
+            return store.list(folder, limit).stream().map(ObjectInfo::location).toList();
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.INVALID && !(e instanceof DeniedException)) {
+                throw e;
+            }
+            return List.of();
+        }
     }
 
     private static boolean anyHas(List<ObjectInfo> listed, String name) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -145,7 +146,7 @@ public final class TableLog {
 
     /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */
     private void mendLastBoundary(long checkpointSlot) {
-        distrustCheckpointedSlots(0);
+        distrustThroughCheckpoint(slot -> !exists(slot));
         Boundary last = boundary();
         if (last.generation() > 0 && store.stat(boundaryName(last.generation())).isEmpty()) {
             store.putIfAbsent(boundaryName(last.generation()), BOUNDARY.encode(last));
@@ -281,17 +282,22 @@ public final class TableLog {
 
     /**
      * Finds a trim even if its boundary was lost. It leaves its checkpoint as the oldest, or else, if a deposed sequencer
-     * has added an older one since, as one without its slot.
+     * has added an older one since, as one without its slot. That sequencer may have put one slot back too, so the one
+     * before must also be there.
      *
      * @param knownSlot a trim that ends no later than this does not concern the caller
      */
     void distrustCheckpointedSlots(long knownSlot) {
+        distrustThroughCheckpoint(slot -> slot > knownSlot && !(exists(slot) && exists(slot - 1)));
+    }
+
+    private void distrustThroughCheckpoint(LongPredicate trimmed) {
         List<Long> newestFirst = listed(checkpoints)
                 .filter(location -> !location.startsWith(checkpoints + PART))
                 .map(TableLog::slotOf)
                 .toList();
         newestFirst.stream()
-                .filter(slot -> slot.equals(newestFirst.getLast()) || (slot > knownSlot && !exists(slot)))
+                .filter(slot -> slot.equals(newestFirst.getLast()) || trimmed.test(slot))
                 .findFirst()
                 .ifPresent(slot -> distrustedThrough.accumulateAndGet(slot, Math::max));
         Boundary known = Objects.requireNonNull(knownBoundary.get());

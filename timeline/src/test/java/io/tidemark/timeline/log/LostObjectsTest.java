@@ -171,6 +171,23 @@ class LostObjectsTest {
     }
 
     @Test
+    void aDeposedSequencersSlotAndCheckpointHideNoTrim() {
+        Sequencer paused = lead(store);
+        Timeline lagging = follower(store);
+        Head old = lagging.fresh();
+        Sequencer next = lead(store);
+        trimToTheEnd();
+        long kept = record(next, "kept");
+        lose("log/t1/boundaries/");
+        pause();
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+        lagging.log().writeCheckpoint(old);
+
+        assertThat(lagging.fresh().state().instant()).isEqualTo(kept);
+    }
+
+    @Test
     void aLostBoundaryHidesNoLaterOne() {
         Sequencer sequencer = lead(store);
         trimToTheEnd();
