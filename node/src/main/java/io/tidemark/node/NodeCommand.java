@@ -56,6 +56,9 @@ public final class NodeCommand implements Callable<Integer> {
         if (besideServers) {
             LowPriority.forOtherThreads();
         }
+        if (options.role.serves()) {
+            HeapLead.start();
+        }
         Node node;
         try {
             if (options.role.works() && options.slots(false) > 1) {
