@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import threading
 import time
@@ -19,6 +20,8 @@ _STANDARD_COMMITS_PER_SECOND = 200 / 30
 _WARM_SECONDS = 30
 # A turn passes with no fault if it falls between two builds.
 _SPARE_TURNS = 4
+# While its own heap grows on a virtual machine, the benchmark stops for seconds and cannot make the load.
+_BENCH_HEAP = {"TIDEMARK_JAVA_OPTS": "-Xms8g -XX:SoftMaxHeapSize=6g -XX:+AlwaysPreTouch"}
 
 
 def failover(folder: Path, options: Namespace) -> bool:
@@ -62,7 +65,7 @@ def _record(folder: Path, servers: list[str], data: str, options: Namespace) -> 
     recorder = Recorder(folder)
     older = peek(f"{servers[0]}/v1/tables").get("tables", [])
     with open(folder / "bench.json", "wb") as report, open(folder / "bench.log", "wb") as log:
-        bench = subprocess.Popen(command, stdout=report, stderr=log)
+        bench = subprocess.Popen(command, stdout=report, stderr=log, env=_BENCH_HEAP | os.environ)
     try:
         while not (table := _indexed_table(servers[0], older)):
             if bench.poll() is not None:
