@@ -25,10 +25,8 @@ public final class FileCheck {
     private final @Nullable TailSearch tail;
     private final long settledThrough;
 
-    /** The file's own vector, and what has been {@linkplain #pack packed} into it. */
-    private DeletionVector folded;
-
-    private DeletionVector.Builder found = new DeletionVector.Builder();
+    private final DeletionVector folded;
+    private final DeletionVector.Builder found = new DeletionVector.Builder();
     private final NavigableMap<Integer, List<Doubt>> doubts = new TreeMap<>();
     private final List<TailHit> hits = new ArrayList<>();
     private final List<Integer> hitPositions = new ArrayList<>();
@@ -127,10 +125,9 @@ public final class FileCheck {
         doubts.clear();
     }
 
-    /** Brings the deletes found so far down to 12 bytes each. Sorting them all at the end would take several times that. */
+    /** For a caller that checks many files at once, whose loose deletes would add up. */
     void pack() {
-        folded = vector();
-        found = new DeletionVector.Builder();
+        found.pack();
         built = null;
     }
 

@@ -3,10 +3,10 @@ package io.tidemark.format.vector;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.sort.StableOrder;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -19,90 +19,84 @@ import org.roaringbitmap.RoaringBitmap;
  * A gap is the number of live rows since the previous dead one, and an instant is {@code base + age}.
  */
 public final class DeletionVector {
-    public static final DeletionVector EMPTY = new DeletionVector(new int[0], new long[0]);
+    public static final DeletionVector EMPTY = new DeletionVector(PackedLongs.EMPTY, PackedLongs.EMPTY);
 
     private static final Envelope ENVELOPE = new Envelope("TMKV", 1);
 
-    private final int[] positions;
-    private final long[] instants;
+    /** For each dead row, the live rows before it. The more rows are dead, the fewer bits these take. */
+    private final PackedLongs liveBefore;
 
-    private DeletionVector(int[] positions, long[] instants) {
-        this.positions = positions;
+    private final PackedLongs instants;
+
+    private DeletionVector(PackedLongs liveBefore, PackedLongs instants) {
+        this.liveBefore = liveBefore;
         this.instants = instants;
     }
 
-    /** Takes over both arrays. Positions must ascend. */
+    /** Positions must ascend. */
     public static DeletionVector of(int[] positions, long[] instants) {
         if (positions.length != instants.length) {
             throw new IllegalArgumentException("Each position needs one instant");
         }
+        Appender all = new Appender(EMPTY, 0);
         for (int i = 0; i < positions.length; i++) {
-            if (positions[i] <= (i == 0 ? -1 : positions[i - 1]) || instants[i] < 0) {
-                throw new IllegalArgumentException("Invalid position " + positions[i] + " at instant " + instants[i]);
-            }
+            all.add(positions[i], instants[i]);
         }
-        return new DeletionVector(positions, instants);
+        return all.finish();
     }
 
     public int size() {
-        return positions.length;
+        return instants.size();
     }
 
     /** 0 if there is none. */
     public long firstInstant() {
-        return Arrays.stream(instants).min().orElse(0);
+        return instants.least();
     }
 
     public long memoryBytes() {
-        return (long) positions.length * (Integer.BYTES + Long.BYTES);
+        return liveBefore.memoryBytes() + instants.memoryBytes();
     }
 
     public boolean kills(int position, long instant) {
-        int found = Arrays.binarySearch(positions, position);
-        return found >= 0 && instants[found] <= instant;
+        int place = deadBefore(position);
+        return isAt(place, position) && instants.get(place) <= instant;
     }
 
     public RoaringBitmap deadAt(long instant) {
         RoaringBitmap dead = new RoaringBitmap();
-        for (int i = 0; i < positions.length; i++) {
-            if (instants[i] <= instant) {
-                dead.add(positions[i]);
+        for (int i = 0; i < size(); i++) {
+            if (instants.get(i) <= instant) {
+                dead.add(position(i));
             }
         }
         return dead;
     }
 
-    /** A row that is in both keeps the earlier instant. */
+    /** A row that is in both keeps the earlier instant. The rows before the other's first cost no work. */
     public DeletionVector union(DeletionVector other) {
         if (size() == 0 || other.size() == 0) {
             return size() == 0 ? other : this;
         }
-        int[] allPositions = new int[size() + other.size()];
-        long[] allInstants = new long[allPositions.length];
-        int count = 0;
-        for (int mine = 0, theirs = 0; mine < size() || theirs < other.size(); count++) {
-            long myNext = mine < size() ? positions[mine] : Long.MAX_VALUE;
-            long theirNext = theirs < other.size() ? other.positions[theirs] : Long.MAX_VALUE;
-            allPositions[count] = (int) Math.min(myNext, theirNext);
-            allInstants[count] = Math.min(
-                    myNext <= theirNext ? instants[mine++] : Long.MAX_VALUE,
-                    theirNext <= myNext ? other.instants[theirs++] : Long.MAX_VALUE);
+        int mine = deadBefore(other.position(0));
+        Appender all = new Appender(this, mine);
+        for (int theirs = 0; mine < size() || theirs < other.size(); ) {
+            long myNext = mine < size() ? position(mine) : Long.MAX_VALUE;
+            long theirNext = theirs < other.size() ? other.position(theirs) : Long.MAX_VALUE;
+            all.add(
+                    (int) Math.min(myNext, theirNext),
+                    Math.min(
+                            myNext <= theirNext ? instants.get(mine++) : Long.MAX_VALUE,
+                            theirNext <= myNext ? other.instants.get(theirs++) : Long.MAX_VALUE));
         }
-        return count == allPositions.length
-                ? new DeletionVector(allPositions, allInstants)
-                : new DeletionVector(Arrays.copyOf(allPositions, count), Arrays.copyOf(allInstants, count));
+        return all.finish();
     }
 
     public byte[] encode() {
-        long base = firstInstant();
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        Varints.write(body, size());
-        Varints.write(body, base);
-        for (int i = 0; i < positions.length; i++) {
-            Varints.write(body, i == 0 ? positions[0] : positions[i] - positions[i - 1] - 1);
-            Varints.write(body, instants[i] - base);
-        }
-        return ENVELOPE.seal(body.toByteArray());
+        long[] length = {0};
+        forEachStoredNumber(number -> length[0] += Varints.length(number));
+        return ENVELOPE.seal(
+                Math.toIntExact(length[0]), body -> forEachStoredNumber(number -> Varints.write(body, number)));
     }
 
     public static DeletionVector decode(byte[] sealed, String location) {
@@ -110,59 +104,128 @@ public final class DeletionVector {
         try {
             int count = (int) Objects.checkIndex(Varints.read(body), body.remaining());
             long base = Varints.read(body);
-            int[] positions = new int[count];
-            long[] instants = new long[count];
+            Appender all = new Appender(EMPTY, 0);
             for (int i = 0; i < count; i++) {
-                positions[i] = Math.toIntExact(Varints.read(body) + (i == 0 ? 0 : positions[i - 1] + 1L));
-                instants[i] = base + Varints.read(body);
+                all.add(Math.toIntExact(all.last + 1L + Varints.read(body)), base + Varints.read(body));
             }
-            return of(positions, instants);
+            return all.finish();
         } catch (RuntimeException e) {
             throw new DamagedObjectException(location, "it holds a malformed deletion vector", e);
         }
     }
 
+    private void forEachStoredNumber(LongConsumer numbers) {
+        long base = firstInstant();
+        numbers.accept(size());
+        numbers.accept(base);
+        for (int i = 0; i < size(); i++) {
+            numbers.accept(liveBefore.get(i) - (i == 0 ? 0 : liveBefore.get(i - 1)));
+            numbers.accept(instants.get(i) - base);
+        }
+    }
+
+    private int position(int place) {
+        return (int) liveBefore.get(place) + place;
+    }
+
+    private int deadBefore(int position) {
+        int low = 0;
+        for (int high = size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (position(middle) < position) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private boolean isAt(int place, int position) {
+        return place < size() && position(place) == position;
+    }
+
+    /** Takes dead rows in order, after the first ones of another vector. */
+    private static final class Appender {
+        private final PackedLongs.Builder liveBefore;
+        private final PackedLongs.Builder instants;
+        private int last;
+
+        Appender(DeletionVector start, int count) {
+            liveBefore = start.liveBefore.startingWith(count);
+            instants = start.instants.startingWith(count);
+            last = count == 0 ? -1 : start.position(count - 1);
+        }
+
+        void add(int position, long instant) {
+            if (position <= last || instant < 0) {
+                throw new IllegalArgumentException("Invalid position " + position + " at instant " + instant);
+            }
+            liveBefore.add((long) position - instants.size());
+            instants.add(instant);
+            last = position;
+        }
+
+        DeletionVector finish() {
+            return new DeletionVector(liveBefore.build(), instants.build());
+        }
+    }
+
     /** Gathers deletes in any order. A row keeps its earliest. */
     public static final class Builder {
+        private static final int MOST_LOOSE = 1 << 20;
+
+        private DeletionVector packed = EMPTY;
         private int[] positions = {};
         private long[] instants = {};
         private int size;
 
         public void add(int position, long instant) {
             if (size == positions.length) {
-                positions = Arrays.copyOf(positions, 2 * size + 4);
+                positions = Arrays.copyOf(positions, Math.min(MOST_LOOSE, 2 * size + 4));
                 instants = Arrays.copyOf(instants, positions.length);
             }
             positions[size] = position;
             instants[size++] = instant;
+            if (size == MOST_LOOSE) {
+                pack();
+            }
         }
 
         /** Adds a file's deletes for a copy of it that lacks some rows and begins at {@code start}. */
         public void addMoved(DeletionVector dead, DeletionVector leftOut, int start) {
             for (int i = 0; i < dead.size(); i++) {
-                int found = Arrays.binarySearch(leftOut.positions, dead.positions[i]);
-                if (found < 0) {
-                    add(start + dead.positions[i] + found + 1, dead.instants[i]);
+                int position = dead.position(i);
+                int goneBefore = leftOut.deadBefore(position);
+                if (!leftOut.isAt(goneBefore, position)) {
+                    add(start + position - goneBefore, dead.instants.get(i));
                 }
             }
         }
 
+        /** Frees the memory of the deletes that wait to be sorted. */
+        public void pack() {
+            packed = build();
+            positions = new int[0];
+            instants = new long[0];
+            size = 0;
+        }
+
         public DeletionVector build() {
             if (size == 0) {
-                return EMPTY;
+                return packed;
             }
-            int[] keptPositions = new int[size];
-            long[] keptInstants = new long[size];
-            int count = 0;
-            for (int delete : StableOrder.of(size, i -> positions[i])) {
-                if (count > 0 && keptPositions[count - 1] == positions[delete]) {
-                    keptInstants[count - 1] = Math.min(keptInstants[count - 1], instants[delete]);
-                } else {
-                    keptPositions[count] = positions[delete];
-                    keptInstants[count++] = instants[delete];
+            Appender loose = new Appender(EMPTY, 0);
+            int[] order = StableOrder.of(size, i -> positions[i]);
+            for (int i = 0; i < size; ) {
+                int position = positions[order[i]];
+                long earliest = Long.MAX_VALUE;
+                for (; i < size && positions[order[i]] == position; i++) {
+                    earliest = Math.min(earliest, instants[order[i]]);
                 }
+                loose.add(position, earliest);
             }
-            return new DeletionVector(Arrays.copyOf(keptPositions, count), Arrays.copyOf(keptInstants, count));
+            return packed.union(loose.finish());
         }
     }
 }

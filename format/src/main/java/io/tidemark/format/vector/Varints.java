@@ -15,6 +15,18 @@ final class Varints {
         out.write((int) rest);
     }
 
+    static void write(ByteBuffer out, long value) {
+        long rest = value;
+        for (; rest >= 0x80; rest >>>= 7) {
+            out.put((byte) (rest | 0x80));
+        }
+        out.put((byte) rest);
+    }
+
+    static int length(long value) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7;
+    }
+
     static long read(ByteBuffer in) {
         long value = 0;
         for (int shift = 0; ; shift += 7) {

@@ -2,12 +2,15 @@ package io.tidemark.format.vector;
 
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Many deletion vectors in one object, end to end. The timeline records where each lies. */
 public final class VectorPack {
     private final String location;
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private final List<byte[]> vectors = new ArrayList<>();
+    private int length;
 
     public VectorPack(String location) {
         this.location = location;
@@ -16,12 +19,20 @@ public final class VectorPack {
     /** Returns where the vector will be once the pack is written. */
     public Slice add(DeletionVector vector) {
         byte[] encoded = vector.encode();
-        Slice slice = new Slice(location, bytes.size(), encoded.length);
-        bytes.writeBytes(encoded);
+        Slice slice = new Slice(location, length, encoded.length);
+        vectors.add(encoded);
+        length = Math.addExact(length, encoded.length);
         return slice;
     }
 
     public void write(ObjectStore store) {
-        store.put(location, bytes.toByteArray());
+        // A huge file's vector comes alone, and a copy of it might not fit.
+        store.put(location, vectors.size() == 1 ? vectors.get(0) : joined());
+    }
+
+    private byte[] joined() {
+        ByteBuffer all = ByteBuffer.allocate(length);
+        vectors.forEach(all::put);
+        return all.array();
     }
 }

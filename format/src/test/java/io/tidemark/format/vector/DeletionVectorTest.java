@@ -1,5 +1,11 @@
 package io.tidemark.format.vector;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +44,50 @@ class DeletionVectorTest {
         }
         assertThat(DeletionVector.decode(DeletionVector.EMPTY.encode(), "pack").size())
                 .isZero();
+    }
+
+    @Test
+    void mostOfAFilesRowsTakeLittleMemory() {
+        int rows = 3_000_000;
+        DeletionVector.Builder deletes = new DeletionVector.Builder();
+        IntStream.range(0, rows).filter(row -> row % 10 > 0).forEach(row -> deletes.add(row, 1000 + row % 7));
+
+        DeletionVector vector = DeletionVector.decode(deletes.build().encode(), "pack");
+
+        assertThat(vector.size()).isEqualTo(rows / 10 * 9);
+        assertThat(IntStream.range(0, rows))
+                .allMatch(row -> vector.kills(row, 1003) == (row % 10 > 0 && row % 7 <= 3));
+        assertThat(vector.memoryBytes()).isLessThan(2L * vector.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 33, 63})
+    void agreesWithAMapWhateverTheOrderAndTheWidthOfItsInstants(int bits) {
+        Random random = new Random(bits);
+        TreeMap<Integer, Long> model = new TreeMap<>();
+        DeletionVector vector = DeletionVector.EMPTY;
+        for (int round = 0; round < 12; round++) {
+            DeletionVector.Builder deletes = new DeletionVector.Builder();
+            int from = random.nextInt(20_000);
+            for (int left = random.nextInt(4000); left > 0; left--) {
+                int position = from + random.nextInt(5000);
+                long instant = random.nextLong() >>> (Long.SIZE - bits);
+                model.merge(position, instant, Math::min);
+                deletes.add(position, instant);
+                if (left % 1500 == 0) {
+                    deletes.pack();
+                }
+            }
+            vector = vector.union(deletes.build());
+        }
+
+        DeletionVector decoded = DeletionVector.decode(vector.encode(), "pack");
+
+        assertThat(decoded.deadAt(Long.MAX_VALUE)).containsExactlyElementsOf(model.keySet());
+        assertThat(decoded.firstInstant()).isEqualTo(Collections.min(model.values()));
+        assertThat(model.entrySet())
+                .allMatch(dead -> decoded.kills(dead.getKey(), dead.getValue())
+                        && !decoded.kills(dead.getKey(), dead.getValue() - 1));
     }
 
     @Test
