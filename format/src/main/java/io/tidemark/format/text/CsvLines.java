@@ -32,7 +32,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
-    private record Separator(char character, boolean spaced, boolean bareLineFeed) {}
+    private record Separator(char character, boolean spaced) {}
 
     /**
      * A cell is null if it is empty and has no quotes.
@@ -63,6 +63,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     private final Charset charset;
     private final Separator separator;
+    private final boolean hasLineMark;
     private final Iterator<Line> records;
     private final Deque<Line> ahead = new ArrayDeque<>();
     private long lastLine;
@@ -72,6 +73,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
         try {
             this.separator = separatorOf(text);
+            this.hasLineMark = LineMark.isIn(text);
         } catch (IOException e) {
             throw failure(e);
         }
@@ -90,9 +92,8 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         return separator.character();
     }
 
-    /** Whether the header ends in a line feed alone. */
-    boolean bareLineFeed() {
-        return separator.bareLineFeed();
+    boolean hasLineMark() {
+        return hasLineMark;
     }
 
     /** The first line that holds anything. */
@@ -161,11 +162,9 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         int before = -1;
         boolean quoted = false;
         boolean named = false;
-        boolean bareLineFeed = false;
         for (int i = 0; i < HEADER_CHARACTERS; i++) {
             int next = text.read();
             if (next < 0 || (named && !quoted && (next == '\n' || next == '\r'))) {
-                bareLineFeed = next == '\n';
                 break;
             }
             quoted ^= next == '"';
@@ -186,7 +185,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         for (int i = 1; i < counts.length; i++) {
             most = counts[i] > counts[most] ? i : most;
         }
-        return new Separator(SEPARATORS.charAt(most), counts[most] > 0 && spaces[most] == counts[most], bareLineFeed);
+        return new Separator(SEPARATORS.charAt(most), counts[most] > 0 && spaces[most] == counts[most]);
     }
 
     private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {

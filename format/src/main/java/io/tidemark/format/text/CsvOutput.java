@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import io.tidemark.format.schema.Column;
 import java.io.IOException;
@@ -31,6 +32,7 @@ final class CsvOutput implements TextOutput {
         }
     };
 
+    private final OutputStream output;
     private final CsvWriter csv;
     private final List<Column> columns;
     private final boolean rawText;
@@ -51,9 +53,14 @@ final class CsvOutput implements TextOutput {
     }
 
     private CsvOutput(OutputStream output, List<Column> columns, boolean rawText) {
-        this.csv = CsvWriter.builder().quoteStrategy(quotes).build(output, StandardCharsets.UTF_8);
+        this.output = output;
+        this.csv = writerWith(LineDelimiter.CRLF);
         this.columns = columns;
         this.rawText = rawText;
+    }
+
+    private CsvWriter writerWith(LineDelimiter end) {
+        return CsvWriter.builder().quoteStrategy(quotes).lineDelimiter(end).build(output, StandardCharsets.UTF_8);
     }
 
     @Override
@@ -72,7 +79,12 @@ final class CsvOutput implements TextOutput {
                 hold(cells);
                 return;
             }
-            release(!rawText && (hasGuard ? heldQuoteAll() || !hasBareValue(cells) : laterLineMayQuoteAll()));
+            boolean marked = !rawText && (hasGuard ? heldQuoteAll() || !hasBareValue(cells) : laterLineMayQuoteAll());
+            if (marked && hasGuard && HeaderMark.placeIn(Arrays.asList(held.get(0))) == HeaderMark.NOWHERE) {
+                releaseWithLineMark(cells);
+                return;
+            }
+            release(marked);
         }
         guardedLine = hasGuard;
         csv.writeRecord(cells);
@@ -110,6 +122,20 @@ final class CsvOutput implements TextOutput {
         held.clear();
     }
 
+    private void releaseWithLineMark(String[] guardedCells) {
+        held.add(guardedCells);
+        for (int i = 0; i < held.size(); i++) {
+            guardedLine = i == held.size() - 1;
+            if (i == 1) {
+                flush(csv);
+                flush(writerWith(LineDelimiter.LF).writeRecord(held.get(i)));
+            } else {
+                csv.writeRecord(held.get(i));
+            }
+        }
+        held.clear();
+    }
+
     @Override
     public void writeLater(List<Object[]> rows, OutputStream target) {
         CsvOutput later = new CsvOutput(target, columns, rawText);
@@ -120,8 +146,12 @@ final class CsvOutput implements TextOutput {
     @Override
     public void flush() {
         release(false);
+        flush(csv);
+    }
+
+    private static void flush(CsvWriter writer) {
         try {
-            csv.flush();
+            writer.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

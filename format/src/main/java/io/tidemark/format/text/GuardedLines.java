@@ -7,7 +7,7 @@ import io.tidemark.format.text.CsvOptions.Apostrophes;
 /**
  * Tells the apostrophes of the {@link FormulaGuard} from those of a user's text. {@link CsvOutput} quotes every value of
  * a line that it guards, and elsewhere only those that need it. Other programs quote all their lines by one rule.
- * Where its first guarded line would not show that difference, it sets the {@link HeaderMark}.
+ * Where its first guarded line would not show that difference, it sets the {@link HeaderMark}, or else the {@link LineMark}.
  */
 final class GuardedLines {
     private final Apostrophes choice;
@@ -17,15 +17,13 @@ final class GuardedLines {
     private boolean restoredBefore;
 
     /** Whether the file may come from a program that quotes every value, though not its header. */
-    private boolean mayQuoteAll;
+    private boolean mayQuoteAll = true;
 
     GuardedLines(Apostrophes choice, CsvLines.Line header, CsvLines lines) {
         this.choice = choice;
         this.lines = lines;
-        this.marked = HeaderMark.isIn(header);
+        this.marked = HeaderMark.isIn(header) || (lines.hasLineMark() && !header.spareQuotes());
         this.foreign = lines.separator() != ',' || (header.spareQuotes() && !marked);
-        // A header with no place for the mark has only its line ending to speak for it.
-        this.mayQuoteAll = HeaderMark.placeIn(header.cells()) != HeaderMark.NOWHERE || lines.bareLineFeed();
     }
 
     /** Must see every line of values, in order. */

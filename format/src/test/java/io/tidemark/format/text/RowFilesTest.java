@@ -23,6 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -221,6 +223,34 @@ class RowFilesTest {
         for (List<Object[]> rows : List.of(List.<Object[]>of(guarded), late)) {
             assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
                     .containsExactlyElementsOf(rows);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"phone", "\"phone, home\"", "2026,2027", "\"a,b\",\"c;d\""})
+    void aHeaderWithNoPlaceForTheMarkProvesNothing(String header) {
+        List<Column> columns = Stream.of(header.startsWith("\"") ? header.split("\",\"") : header.split(","))
+                .map(name -> name.replace("\"", "") + ":string")
+                .collect(Collectors.collectingAndThen(
+                        Collectors.toList(), names -> columns(List.of(), names.toArray(String[]::new))));
+        String line = String.join(",", Collections.nCopies(columns.size(), "\"'+4420\""));
+        for (String ends : List.of("\r\n \r\n", "\n \r\n", "\r\n \n")) {
+            String[] end = ends.split(" ");
+            byte[] foreign = (header + end[0] + (line + end[1]).repeat(2)).getBytes(UTF_8);
+            assertThatThrownBy(() -> read(MediaType.CSV, foreign, columns, CsvOptions.DEFAULT))
+                    .hasMessageContainingAll("line 2", "--raw-text");
+        }
+        List<String> values = List.of("+4420", "=a,b", "'-1", "a\nb", "plain");
+        for (String first : values) {
+            for (String second : values) {
+                List<Object[]> rows = Stream.of(first, second, first)
+                        .map(value -> Collections.nCopies(columns.size(), value).toArray())
+                        .toList();
+                for (List<Object[]> some : List.of(rows.subList(0, 1), rows)) {
+                    assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, some), columns, CsvOptions.DEFAULT))
+                            .containsExactlyElementsOf(some);
+                }
+            }
         }
     }
 
