@@ -102,16 +102,22 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
             return false;
         }
         List<String> names = List.of(location.split("/", -1));
+        List<String> columns = file.partitionedBy();
+        // Inside its own folder lie only those of later columns, in their order.
+        int inner = columns.size();
+        boolean reached = false;
         for (String name : names.subList(0, names.size() - 1).reversed()) {
-            String column = PartitionFolder.of(name, Locations.isFileUri(location))
-                    .map(PartitionFolder::column)
-                    .orElse("");
-            if (column.equals(partition.column())) {
-                return false;
-            }
-            if (!file.partitionedBy().contains(column)) {
+            Optional<PartitionFolder> folder = PartitionFolder.of(name, Locations.isFileUri(location));
+            int place = folder.map(level -> columns.indexOf(level.column())).orElse(-1);
+            if (place == columns.indexOf(partition.column())) {
+                if (!folder.orElseThrow().toString().equals(partition.toString())) {
+                    return true;
+                }
+                reached = true;
+            } else if (!reached && (place < 0 || place >= inner)) {
                 return true;
             }
+            inner = place;
         }
         return false;
     }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,11 +51,35 @@ class PathValuesTest {
                 .hasMessageContainingAll(folder, cause);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "v=a/k=b, a",
+        "v=a/v=a/k=b, a",
+        "day=1/t/v=a/k=b, a",
+        "v=a/k=b/k=c,",
+        "v=a/k=b/k=b,",
+        "v=a/v=b/k=c,",
+        "v=a/x/v=b/k=c,",
+        "v=a/k=b/v=c,"
+    })
+    void aValueOfFastparquetThatLooksLikeFurtherFoldersIsRefused(String folders, @Nullable String meant) {
+        FileOutline file = new FileOutline(
+                List.of(), "fastparquet-python version 2025", Map.of(), Set.of(), List.of(), List.of("v", "k"));
+        Supplier<Collection<String>> values = () -> constants("s3://lake/" + folders + "/a.parquet", file, "string");
+        if (meant == null) {
+            assertThatThrownBy(values::get).hasMessageContainingAll("fastparquet", "'/'");
+        } else {
+            assertThat(values.get()).containsExactly(meant);
+        }
+    }
+
     private static Collection<String> constants(String location, String writer, String type) {
+        return constants(location, new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of(), List.of()), type);
+    }
+
+    private static Collection<String> constants(String location, FileOutline file, String type) {
         return PathValues.of(location)
-                .bind(
-                        Schemas.create(List.of(new ColumnDefinition("v", type, false)), List.of()),
-                        new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of(), List.of()))
+                .bind(Schemas.create(List.of(new ColumnDefinition("v", type, false)), List.of()), file)
                 .constants()
                 .values();
     }
