@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.format.part.TableSpec;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ final class LastSeen implements Supplier<String> {
         attempted = true;
         // The call stays with the table that it first saw, even if another has taken its name.
         return first.id() + ":" + now.instant();
+    }
+
+    long firstInstant() {
+        return Objects.requireNonNull(first).instant();
     }
 
     /** Whether the call found what it is about, and so got as far as an attempt. */

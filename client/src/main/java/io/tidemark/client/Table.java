@@ -108,10 +108,13 @@ public final class Table {
 
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
     public Index createIndex(IndexDefinition definition) {
-        alter(
-                Call.post(path + "/indexes", definition.json()).tagged(),
-                IndexSubjects.notDropped(this, definition.name()));
-        return index(definition.name());
+        Index index = index(definition.name());
+        LastSeen seen = new LastSeen(this, IndexSubjects.notDropped(this, definition.name()));
+        Creations.run(
+                "index '" + definition.name() + "'",
+                () -> alter(Call.post(path + "/indexes", definition.json()).tagged(), seen),
+                () -> index.status().planInstant() <= seen.firstInstant());
+        return index;
     }
 
     /** A handle; no request is made. */
@@ -182,8 +185,12 @@ public final class Table {
     }
 
     JsonNode alter(Call call, LastSeen.Subject subject) {
+        return alter(call, new LastSeen(this, subject));
+    }
+
+    private JsonNode alter(Call call, LastSeen seen) {
         try {
-            return servers.json(call.seeing(new LastSeen(this, subject)));
+            return servers.json(call.seeing(seen));
         } catch (LastSeen.Overtaken e) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Cannot tell whether the change was made: " + e.getMessage()

@@ -8,6 +8,7 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
+import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
@@ -68,9 +69,9 @@ public final class ImportCommand extends CommittingCommand {
         }
         CommitOutcome.Done done;
         if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            done = commit(requestId -> importWhole(client, table, "iceberg", requestId));
+            done = commit(requestId -> importWhole(client, table, "iceberg", requestId, create));
         } else if (create && needsAllFooters(uris)) {
-            done = commit(requestId -> importWhole(client, table, "parquet", requestId));
+            done = commit(requestId -> importWhole(client, table, "parquet", requestId, create));
         } else {
             done = importFiles(client, table, uris, create);
         }
@@ -109,7 +110,8 @@ public final class ImportCommand extends CommittingCommand {
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
-    private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
+    private CommitOutcome importWhole(
+            TidemarkClient client, Table table, String format, String requestId, boolean create) {
         if (places.size() > 1 || upsert) {
             throw ErrorCode.INVALID.error(
                     "Cannot import an Iceberg table or a partitioned folder with other places or --upsert. Give it alone, for a new table.");
@@ -130,7 +132,9 @@ public final class ImportCommand extends CommittingCommand {
             return new CommitOutcome.Done(
                     reply.path("instant").asLong(), reply.path("repeated").asBoolean());
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
+            // A server of 0.3.0 does not know the table that a lost attempt has made.
+            boolean mayBeOwn = create && e instanceof RepeatFailedException && e.code() == ErrorCode.EXISTS;
+            if (e.code() != ErrorCode.UNAVAILABLE && !mayBeOwn) {
                 throw e;
             }
             return new CommitOutcome.Unknown(requestId, e.getMessage());
