@@ -7,6 +7,7 @@ import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.verify.DuplicateReport;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.state.DataFile;
@@ -138,7 +139,8 @@ public final class Settling {
         }
         long keys = unsettledKeys(tail);
         int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
-        if (keys > Math.min(mostKeysToWait(settings), 2 * settings.settleKeys())) {
+        if (keys > Math.min(mostKeysToWait(settings), 2 * settings.settleKeys())
+                || DuplicateReport.awaitsSettling(state)) {
             return true;
         }
         if (quick()) {

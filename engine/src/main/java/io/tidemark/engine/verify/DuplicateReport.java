@@ -41,13 +41,27 @@ public final class DuplicateReport {
 
     public boolean due() {
         TableState state = term.state();
-        Index index = state.indexes().get(indexId);
-        return index != null
-                && index.ready()
+        return state.indexes().get(indexId) instanceof Index index && isUncounted(state, index);
+    }
+
+    private static boolean isUncounted(TableState state, Index index) {
+        return index.ready()
                 && index.duplicateKeys() == null
                 && state.schema().isKey(index.spec().columns())
                 // The first import may be yet to come.
                 && !Committed.neverWritten(state);
+    }
+
+    /** Whether some count waits for a round of settling, however few its keys. */
+    public static boolean awaitsSettling(TableState state) {
+        return state.indexes().values().stream()
+                .anyMatch(index -> isUncounted(state, index) && missesWrites(state, index));
+    }
+
+    /** A write from before the index was ready may have replaced the rows that shared its key. */
+    private static boolean missesWrites(TableState state, Index index) {
+        return state.tail().unsettledBy(index.outcome())
+                && state.filesAt(state.instant()).anyMatch(file -> !file.upserted());
     }
 
     /** Does nothing while the count has to wait for entries, for settling or for workers. */
@@ -93,6 +107,7 @@ public final class DuplicateReport {
         Index index = state.index(indexId);
         return index.coverage().runs().values().stream()
                         .allMatch(stored -> stored.damaged().isEmpty())
+                && !missesWrites(state, index)
                 && DuplicateKeys.haveEntries(files, index)
                 && files.stream().noneMatch(file -> lags(state.tail(), file));
     }

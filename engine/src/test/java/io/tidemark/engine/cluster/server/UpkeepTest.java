@@ -374,6 +374,19 @@ class UpkeepTest {
         assertThat(reads).contains(IMPORTED);
     }
 
+    @Test
+    void duplicatesThatAWriteHasReplacedAreNotCounted() {
+        settings = Settings.DEFAULT.with(Map.of("upkeep_millis", "100000000"));
+        Server server = startWithDuplicates();
+        write(server, List.<Object[]>of(new Object[] {7L, 0L}));
+
+        server.execute("t", new CreateIndex(new IndexPlanned("id", "id", List.of("id"), null, 0)));
+        startWorkers(1);
+
+        await().atMost(PATIENCE).until(() -> server.table("t").index("id").duplicateKeys() != null);
+        assertThat(server.table("t").index("id").duplicateKeys()).isEqualTo(99);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCountOfDuplicatesStopsWhenItsIndexOrTableIsDropped(boolean wholeTable) {
@@ -522,8 +535,7 @@ class UpkeepTest {
         assertThat(reads).doesNotContain(lost);
     }
 
-    /** Returns with the count's first survey on its way to a worker, and no reads recorded. */
-    private Server beginCountingDuplicates() {
+    private Server startWithDuplicates() {
         Server server = startWithCommits(0, Retention.DEFAULT);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(server.table("t").schema().columns(), bytes);
@@ -531,6 +543,12 @@ class UpkeepTest {
         writer.finish(IMPORTED);
         store.put(IMPORTED, bytes.toByteArray());
         server.execute("t", new Commit("import", List.of(), List.of(IMPORTED), false));
+        return server;
+    }
+
+    /** Returns with the count's first survey on its way to a worker, and no reads recorded. */
+    private Server beginCountingDuplicates() {
+        Server server = startWithDuplicates();
         surveysMayBegin = new CompletableFuture<>();
         server.execute("t", new CreateIndex(new IndexPlanned("id", "id", List.of("id"), null, 0)));
         startWorkers(1);
