@@ -107,7 +107,7 @@ final class EntryWindow {
         return !(ceiling instanceof Entry last) || entry.compareTo(last) <= 0;
     }
 
-    private static long weight(Entry entry) {
+    static long weight(Entry entry) {
         return OVERHEAD_BYTES + entry.key().length;
     }
 

@@ -1,9 +1,9 @@
 package io.tidemark.engine.lookup;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +52,23 @@ final class OrderedLookup implements ReadAhead.Reads {
      * any row is taken. Returns false if the entries fill more than a window, and this is then of no more use.
      */
     boolean sortByAddress(long after) {
-        blocks = BLOCKS_OF_A_WINDOW;
-        nextWindow(Objects.requireNonNull(searchedThrough));
-        entries = entries.stream()
+        List<Entry> all = new ArrayList<>();
+        long bytes = 0;
+        // Scattered values have few entries in many blocks, so a window can end long before it is full.
+        while (searchedThrough != null) {
+            if (bytes >= windowBytes) {
+                return false;
+            }
+            blocks = BLOCKS_OF_A_WINDOW;
+            nextWindow(searchedThrough);
+            all.addAll(entries);
+            bytes += entries.stream().mapToLong(EntryWindow::weight).sum();
+        }
+        entries = all.stream()
                 .filter(entry -> entry.address() > after)
                 .sorted(Comparator.comparingLong(Entry::address))
                 .toList();
-        return searchedThrough == null;
+        return true;
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,6 +85,26 @@ class EntryLookupTest {
 
         assertThat(seen.equals(drain(reader.scan(LATEST)))).isTrue();
         assertThat(first.stats().dataReads() + rest.stats().dataReads() == 0).isEqualTo(count == 3_000);
+    }
+
+    @Test
+    void aCoveredLookupOfScatteredValuesInAddressOrderReadsNoData() {
+        table.createIndex("covering", "id", "version");
+        // About 30 of these fill a block.
+        IntFunction<String> idOf = i -> i + "-".repeat(1000);
+        table.upsert(IntStream.range(0, 45_000)
+                .mapToObj(i -> new Object[] {idOf.apply(i), "P", 0L})
+                .toArray(Object[][]::new));
+        List<String> ids =
+                IntStream.range(0, 1800).mapToObj(i -> idOf.apply(i * 25)).toList();
+        Condition scattered =
+                new Condition.In(ids.stream().map(id -> new Object[] {id}).toList());
+
+        Answer answer = reader.lookup(
+                "covering", _ -> scattered, LATEST.withColumns(List.of("id")).withOrder(ReadOptions.Order.ADDRESS));
+
+        assertThat(drain(answer)).map(List::getFirst).containsExactlyElementsOf(ids);
+        assertThat(answer.stats().dataReads()).isZero();
     }
 
     @Test
