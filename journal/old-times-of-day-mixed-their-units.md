@@ -10,6 +10,6 @@ them. Imports and uploads that would mix them are refused. Compaction leaves onl
 **Cost.** For a table with files from 0.1.0, the first read on a server reads up to 64 footers, and all the old ones if those have a time of day. Other tables pay one pass over their files in memory.
 An upload of Parquet with times of day makes one more request.
 
-**Test.** `TimeUnitsTest`.
+**Tests.** `TimeUnitsTest`, and `IcebergCatalogTest.rewrittenTimesOfTwoUnitsAreHandedOutNeitherByAPlanNorByManifests`.
 
 **Left.** Files that an earlier release has already compacted show no unit. In a table of over 64 old files, times that lie in none of the 64 sampled are not noticed.

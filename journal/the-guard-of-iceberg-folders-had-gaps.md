@@ -6,7 +6,7 @@
 
 **Fix.** It looks at 10,000 names, and refuses for a second manifest list or a second manifest. Deletes always have a manifest of their own.
 
-The same tester found that the guard failed an import whose credentials may list only its own folder. A denied listing now counts as no log, as in 0.3.0. Only the tester's script checks that.
+The same tester found that the guard failed an import whose credentials may list only its own folder. A denied listing now counts as no log, as in 0.3.0. `ImportPolicyTest.credentialsNeedListOnlyTheImportedFolder` checks that.
 
 **Cost.** Up to ten pages of a listing. The data folder of a table with one snapshot and several manifests is now refused, and must be imported by its metadata file.
 

@@ -3,7 +3,9 @@ package io.tidemark.store;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -217,6 +219,23 @@ class ImportPolicyTest {
         assertThat(policy.expand(store, lake + "/t/data")).containsExactly(data);
         Files.createSymbolicLink(lake.resolve("t/metadata/latest"), lake.resolve("gone"));
         assertThat(policy.expand(store, lake + "/t/data")).containsExactly(data);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t/data/", "t/day=1/"})
+    void credentialsNeedListOnlyTheImportedFolder(String part) throws IOException {
+        String data = parquet("lake/" + part + "a");
+        String folder = lake.toUri() + part;
+        ObjectStore narrow = new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> list(String listed, int limit) {
+                if (!listed.startsWith(folder)) {
+                    throw new DeniedException("Access to " + listed + " is denied", new IOException());
+                }
+                return super.list(listed, limit);
+            }
+        };
+        assertThat(policy.expand(narrow, folder)).containsExactly(data);
     }
 
     @Test

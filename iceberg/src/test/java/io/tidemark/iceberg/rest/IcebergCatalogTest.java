@@ -11,16 +11,27 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.columns.TimeUnits;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +107,32 @@ class IcebergCatalogTest {
     }
 
     @Test
+    void rewrittenTimesOfTwoUnitsAreHandedOutNeitherByAPlanNorByManifests() {
+        for (String name : List.of("sound", "mixed")) {
+            List<ColumnDefinition> columns = List.of(new ColumnDefinition("at", "long", false));
+            TableState table = server.createTable(
+                    new TableDefinition(name, Schemas.create(columns, List.of()), Retention.DEFAULT));
+            String part = new PartWriter(store, scheduler)
+                    .write(
+                            table.spec(),
+                            PartKind.ROWS,
+                            List.<Object[]>of(new Object[] {1L}).iterator());
+            server.execute(name, new Commit("rows", List.of(part), List.of(), false));
+        }
+        // As a compaction of the first release's imports leaves them.
+        Map<String, String> units =
+                Map.of(TimeUnits.PREFIX + "nanoseconds.at", "1", TimeUnits.PREFIX + "microseconds.at", "1");
+        server.execute("mixed", new AlterTable(new TableAltered(null, units, List.of())));
+
+        assertThat(post("/default/tables/sound/plan", "{}").status()).isEqualTo(200);
+        assertThat(manifestsOf("sound")).isNotEmpty().allMatch(this::exists);
+        Reply plan = post("/default/tables/mixed/plan", "{}");
+        assertThat(plan.status()).isEqualTo(400);
+        assertThat(plan.body()).asString().contains("'at'", "nanoseconds", "0.1.0");
+        assertThat(manifestsOf("mixed")).isNotEmpty().noneMatch(this::exists);
+    }
+
+    @Test
     void aMistypedWarehouseIsRefused() {
         Reply reply = get("/v1/config", Map.of("warehouse", "manifest"), "");
         assertThat(reply.status()).isEqualTo(400);
@@ -114,6 +151,26 @@ class IcebergCatalogTest {
             assertThat(new String(reply.body(), StandardCharsets.UTF_8).contains("scan-planning"))
                     .isEqualTo(told);
         }
+    }
+
+    private List<String> manifestsOf(String table) {
+        Reply loaded = get("/v1/manifests/namespaces/default/tables/" + table, Map.of(), "");
+        return TableMetadataParser.fromJson(Json.parse(new String(loaded.body(), StandardCharsets.UTF_8))
+                        .get("metadata")
+                        .toString())
+                .currentSnapshot()
+                .allManifests(new StoreFileIO(store, IcebergCatalogTest::locate))
+                .stream()
+                .map(ManifestFile::path)
+                .toList();
+    }
+
+    private boolean exists(String path) {
+        return store.stat(locate(path)).isPresent();
+    }
+
+    private static String locate(String path) {
+        return path.substring(path.indexOf("tables/"));
     }
 
     private Reply get(String path, Map<String, String> query, String release) {
