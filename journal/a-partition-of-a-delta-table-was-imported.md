@@ -11,4 +11,4 @@ export's `data/` is rightly plain Parquet. Looking in every ancestor was dropped
 
 **Test.** `ImportPolicyTest.refusesAPartOfATableWhoseLogDecidesWhatIsLive`.
 
-**Left.** Files that are named one by one are taken, and a log outside the allowed places is not seen.
+**Left.** Files that are named one by one were taken, [until later](a-named-file-that-its-table-had-removed-was-imported.md). A log outside the allowed places is not seen.

@@ -12,3 +12,6 @@ Holding back for any listed server that is unheard would have let a dead entry d
 **Test.** `SnapshotIdsTest.anOlderServerThatHasNotCalledYetHoldsIdsBackWhileItRuns`.
 
 **Left.** An older server that joins later, or is paused or cut off during that start, still disagrees on such a table's ids and refuses its index-order page tokens.
+
+`known-bugs/operator/61` shows that. A review feared that an id could be misread, but in both directions the plan is refused: 0.3.0 takes an id above its instant only exactly, and this release never takes an instant.
+That release cannot be taught the ids. Keeping instants until the level rises would bring back the wrong answers of a table that is made again in a new cluster, which is worse than this error.

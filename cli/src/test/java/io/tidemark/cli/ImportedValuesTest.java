@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +77,68 @@ class ImportedValuesTest {
         save("run=7/levels/day=3/a", "id:long", "{\"id\":3}");
         shell.ok("import levels lake/run=7/levels/day=3/a.parquet");
         assertThat(shell.rows("scan levels")).containsExactly("1,1", "3,3");
+    }
+
+    @Test
+    void aNamedFileOfADeltaTableMustBeLiveAndWhole() throws IOException {
+        Path first = save("delta/day=1/old", "id:long", "{\"id\":1}");
+        for (String name : List.of("kept", "new+é", "removed", "thinned", "thinned-early", "stray")) {
+            Files.copy(first, first.resolveSibling(name + ".parquet"));
+        }
+        save(
+                "delta/_delta_log/00000000000000000010.checkpoint",
+                "add:struct<path:string,size:long,deletionVector:struct<storageType:string>> remove:struct<path:string>",
+                """
+                {"remove": {"path": "day=1/old.parquet"}}
+                {"add": {"path": "day=1/kept.parquet"}}
+                {"add": {"path": "day=1/removed.parquet"}}
+                {"add": {"path": "day=1/thinned.parquet"}}
+                {"add": {"path": "day=1/thinned-early.parquet", "deletionVector": {"storageType": "u"}}}
+                """);
+        note("delta/_delta_log/00000000000000000009.json", "{'add': {'path': 'day=1/old.parquet'}}");
+        note("delta/_delta_log/00000000000000000011.json", """
+                {'commitInfo': {}}
+                {'add': {'path': 'day=1/new+%C3%A9.parquet'}}
+                {'remove': {'path': 'day=1/removed.parquet'}}
+                {'add': {'path': 'day=1/thinned.parquet', 'deletionVector': {'storageType': 'u'}}}
+                {'remove': {'path': 'day=1/thinned.parquet'}}
+                """);
+        String place = " lake/delta/day=1/";
+        shell.ok("table create delta id:long day:long");
+        for (String name : List.of("old", "removed", "thinned", "thinned-early", "stray")) {
+            String file = name + ".parquet";
+            shell.fails(ExitCode.INVALID, "import delta" + place + "kept.parquet" + place + file, file, "_delta_log");
+            shell.fails(ExitCode.INVALID, "import undone" + place + file, file, "_delta_log");
+        }
+        shell.ok("import delta" + place + "kept.parquet" + place + "new+é.parquet");
+        assertThat(shell.rows("scan delta")).containsExactly("1,1", "1,1");
+    }
+
+    @Test
+    void aNamedFileOfAStreamMustHaveBeenCommitted() throws IOException {
+        Path first = save("stream/a", "id:long", "{\"id\":1}");
+        Files.copy(first, first.resolveSibling("b.parquet"));
+        Files.copy(first, first.resolveSibling("failed.parquet"));
+        note("stream/_spark_metadata/9.compact", "v1\n{'path': 'file:///moved/a.parquet', 'action': 'add'}");
+        note("stream/_spark_metadata/10", "v1\n{'path': 'file:///moved/b.parquet', 'action': 'add'}");
+
+        shell.ok("import stream lake/stream/a.parquet lake/stream/b.parquet");
+        shell.fails(ExitCode.INVALID, "import stream lake/stream/failed.parquet", "failed", "_spark_metadata");
+        assertThat(shell.rows("scan stream")).hasSize(2);
+    }
+
+    @Test
+    void aNamedFileOfHudiOrIcebergCanBeWrittenButNotImported() throws IOException {
+        save("hudi/2027/01/a", "id:long", "{\"id\":1}");
+        note("hudi/2027/01/.hoodie_partition_metadata", "");
+        save("iceberg/data/a", "id:long", "{\"id\":2}");
+        note("iceberg/metadata/snap-1-1-a.avro", "");
+        note("iceberg/metadata/snap-2-1-a.avro", "");
+
+        shell.fails(ExitCode.INVALID, "import logged lake/hudi/2027/01/a.parquet", ".hoodie", "tidemark write");
+        shell.fails(ExitCode.INVALID, "import logged lake/iceberg/data/a.parquet", "Iceberg", "tidemark write");
+        shell.ok("write logged lake/hudi/2027/01/a.parquet lake/iceberg/data/a.parquet");
+        assertThat(shell.rows("scan logged")).containsExactly("1", "2");
     }
 
     @Test
@@ -196,6 +260,19 @@ class ImportedValuesTest {
         copy("durations-ns.parquet", "added/ns");
         shell.ok("write grown lake/added/ms.parquet");
         shell.fails(ExitCode.INVALID, "write grown lake/added/ns.parquet", "nanoseconds", "milliseconds");
+    }
+
+    @Test
+    void aUnitIsRecordedOnlyForAFieldOfNumbers() {
+        shell.ok("table create announced Lap:long note:string leg:struct<took:long> legs:list<long>");
+        try (TidemarkClient client = connect()) {
+            Consumer<String> announce =
+                    field -> client.post("/v1/tables/announced/durations", Map.of("units", Map.of(field, "seconds")));
+            List.of("lap", "leg.took", "legs.element").forEach(announce);
+            for (String field : List.of("took", "Lap", "note", "leg", "leg.other", "lap.x", "")) {
+                assertThatThrownBy(() -> announce.accept(field)).hasMessageContaining("Invalid field '" + field + "'");
+            }
+        }
     }
 
     @Test
@@ -321,6 +398,12 @@ class ImportedValuesTest {
         try (InputStream bytes = ImportedValuesTest.class.getResourceAsStream(resource)) {
             Files.copy(bytes, file);
         }
+    }
+
+    private static void note(String name, String json) throws IOException {
+        Path file = folder.resolve("lake/" + name);
+        Files.createDirectories(file.getParent());
+        Files.writeString(file, json.replace('\'', '"'));
     }
 
     private static HttpResponse<String> upload(String table, String name) throws Exception {

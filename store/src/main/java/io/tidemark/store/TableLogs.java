@@ -3,19 +3,24 @@ package io.tidemark.store;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ForeignLog.Kind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds out whether a folder is, or is a part of, a table that keeps replaced or uncommitted files beside the live ones.
  *
  * @param mayLookAt whether a folder lies in a place that imports may read
  */
-record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
-    /** Of Delta Lake, Hudi and Spark's streams. */
-    private static final List<String> LOGS = List.of("_delta_log/", ".hoodie/", "_spark_metadata/");
+public record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
+    private static final List<Kind> KNOWN_BY_NAME = List.of(Kind.DELTA, Kind.HUDI, Kind.SPARK_STREAM);
+
+    /** Delta Lake can spread its files over such folders in place of partitions. */
+    private static final Pattern RANDOM_PREFIX = Pattern.compile(".*/[0-9A-Za-z]{2}/");
 
     /** Hudi's partitions may have any name, but each holds this file. */
     private static final String HUDI_PARTITION = ".hoodie_partition_metadata";
@@ -29,30 +34,51 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
 
     /** Why the listed files of a folder cannot be taken for its rows. */
     Optional<String> objection(String folder, List<ObjectInfo> listed) {
-        for (String log : LOGS) {
-            if (anyHas(listed, log)) {
-                return decidedBy("its " + log);
+        for (Kind kind : KNOWN_BY_NAME) {
+            if (anyHas(listed, kind.folder)) {
+                return Optional.of(ForeignLog.decidedBy("its " + kind.folder));
             }
         }
-        if (anyHas(listed, HUDI_PARTITION)) {
-            return decidedBy("its table's .hoodie/");
+        return (anyHas(listed, HUDI_PARTITION)
+                        ? Optional.of(new ForeignLog(Kind.HUDI, folder))
+                        : candidatesAbove(folder).filter(this::exists).findFirst())
+                .map(ForeignLog::objection);
+    }
+
+    /** The logs that would decide about the files directly in a folder, nearest first. It makes no request. */
+    public Stream<ForeignLog> candidatesFor(String folder) {
+        return Stream.concat(
+                mayLookAt.test(folder) ? KNOWN_BY_NAME.stream().map(kind -> new ForeignLog(kind, folder)) : Stream.of(),
+                candidatesAbove(folder));
+    }
+
+    public boolean exists(ForeignLog log) {
+        return switch (log.kind()) {
+            case ICEBERG -> hasIcebergHistory(log.folder());
+            case HUDI ->
+                !namesIn(log.folder(), 1).isEmpty()
+                        || unlessHidden(
+                                () -> store.stat(log.table() + HUDI_PARTITION).isPresent(), false);
+            case DELTA, SPARK_STREAM -> !namesIn(log.folder(), 1).isEmpty();
+        };
+    }
+
+    private Stream<ForeignLog> candidatesAbove(String folder) {
+        Stream.Builder<ForeignLog> logs = Stream.builder();
+        if (RANDOM_PREFIX.matcher(folder).matches() && mayLookAt.test(parentOf(folder))) {
+            logs.add(new ForeignLog(Kind.DELTA, parentOf(folder)));
         }
         for (String part = folder; isPartition(part) || part.endsWith("/data/"); part = parentOf(part)) {
             String table = parentOf(part);
             if (!mayLookAt.test(table)) {
                 break;
             }
-            for (String log : isPartition(part) ? LOGS : List.<String>of()) {
-                if (!namesIn(table + log, 1).isEmpty()) {
-                    return decidedBy(table + log);
-                }
+            if (isPartition(part)) {
+                KNOWN_BY_NAME.forEach(kind -> logs.add(new ForeignLog(kind, table)));
             }
-            if (hasIcebergHistory(table + "metadata/")) {
-                return Optional.of("it is part of an Iceberg table, whose snapshots decide which of its rows are live."
-                        + " Import the current metadata file in " + table + "metadata/ instead.");
-            }
+            logs.add(new ForeignLog(Kind.ICEBERG, table));
         }
-        return Optional.empty();
+        return logs.build();
     }
 
     /** One snapshot with one manifest has neither replaced nor deleted anything, since deletes have manifests of their own. */
@@ -63,24 +89,29 @@ record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
                 || (names.size() == METADATA_FILES_SEEN && names.stream().allMatch(OF_ICEBERG.asMatchPredicate()));
     }
 
-    /** None in a folder with links, which no such table has, or in one that these credentials may not list. */
     private List<String> namesIn(String folder, int limit) {
+        return unlessHidden(
+                () -> store.list(folder, limit).stream()
+                        .map(ObjectInfo::location)
+                        .toList(),
+                List.of());
+    }
+
+    /** Nothing is found in a folder with links, which no such table has, or in one that these credentials may not list. */
+    private static <T> T unlessHidden(Supplier<T> look, T nothing) {
         try {
-            return store.list(folder, limit).stream().map(ObjectInfo::location).toList();
+            return look.get();
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.INVALID && !(e instanceof DeniedException)) {
+            boolean denied = e instanceof DeniedException || e.getCause() instanceof DeniedException;
+            if (e.code() != ErrorCode.INVALID && !denied) {
                 throw e;
             }
-            return List.of();
+            return nothing;
         }
     }
 
     private static boolean anyHas(List<ObjectInfo> listed, String name) {
         return listed.stream().anyMatch(file -> file.location().contains("/" + name));
-    }
-
-    private static Optional<String> decidedBy(String log) {
-        return Optional.of(log + " decides which of its rows are live. Write the table out as plain Parquet first.");
     }
 
     private static boolean isPartition(String folder) {

@@ -1,7 +1,12 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,6 +39,29 @@ public final class DurationUnits {
     DurationUnits(Map<String, String> properties, Function<String, Earlier> earlier) {
         this.properties = properties;
         this.earlier = earlier;
+    }
+
+    /** Throws {@code invalid} unless the table could hold numbers in this field. */
+    public static void checkField(Schema schema, String field) {
+        if (!holdsNumbers(schema.columns(), field)) {
+            throw ErrorCode.INVALID.error("Invalid field '" + field
+                    + "': name a column of integers or decimals, or a path to one, in lower case");
+        }
+    }
+
+    /** Writers name the insides of lists and maps as they like. */
+    private static boolean holdsNumbers(List<Column> columns, String field) {
+        return columns.stream().anyMatch(column -> {
+            String name = column.name().toLowerCase(Locale.ROOT);
+            Type type = column.type();
+            if (!type.nested()) {
+                return field.equals(name)
+                        && (type == Type.Primitive.LONG || type == Type.Primitive.INT || type instanceof Type.Decimal);
+            }
+            return field.startsWith(name + ".")
+                    && (!(type instanceof Type.Struct)
+                            || holdsNumbers(Types.children(type), field.substring(name.length() + 1)));
+        });
     }
 
     static boolean anyIn(Map<String, String> properties) {

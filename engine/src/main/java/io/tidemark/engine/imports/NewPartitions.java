@@ -19,6 +19,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
@@ -65,9 +66,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         TableState table = server.table(name);
         // The ledger answers for what was committed before, even if the files are gone by now.
         if (table.ledger()
-                        .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
-                        .isPresent()
-                || !needsFooters(table, files, named)) {
+                .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
+                .isPresent()) {
+            return commit;
+        }
+        if (commit.imports() || (Committed.neverWritten(table) && !commit.upsert())) {
+            new LoggedFiles(context, policy).requireLive(files);
+        }
+        if (!needsFooters(table, files, named)) {
             return commit;
         }
         List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));

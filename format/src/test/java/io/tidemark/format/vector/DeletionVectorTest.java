@@ -1,17 +1,17 @@
 package io.tidemark.format.vector;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletionVectorTest {
     private static final DeletionVector SOME =
@@ -55,8 +55,7 @@ class DeletionVectorTest {
         DeletionVector vector = DeletionVector.decode(deletes.build().encode(), "pack");
 
         assertThat(vector.size()).isEqualTo(rows / 10 * 9);
-        assertThat(IntStream.range(0, rows))
-                .allMatch(row -> vector.kills(row, 1003) == (row % 10 > 0 && row % 7 <= 3));
+        assertThat(IntStream.range(0, rows)).allMatch(row -> vector.kills(row, 1003) == (row % 10 > 0 && row % 7 <= 3));
         assertThat(vector.memoryBytes()).isLessThan(2L * vector.size());
     }
 

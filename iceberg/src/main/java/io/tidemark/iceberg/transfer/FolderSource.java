@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.imports.DurationUnits;
+import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.PartitionFolder;
 import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
@@ -48,6 +49,9 @@ final class FolderSource {
                 .distinct()
                 .toList();
 
+        if (locations.equals(List.of(policy.check(source)))) {
+            new LoggedFiles(context, policy).requireLive(locations);
+        }
         List<Found> files = context.scheduler()
                 .map(
                         locations,

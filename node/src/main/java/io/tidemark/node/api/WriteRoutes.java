@@ -11,6 +11,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
+import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
@@ -81,7 +82,9 @@ record WriteRoutes(
                 .filter(JsonNode::isObject)
                 .orElseThrow(() -> ErrorCode.INVALID.error("Invalid 'units': give an object with each field's unit"))
                 .forEachEntry((field, unit) -> units.put(field, unit.asText()));
-        Following.refuseWrite(Target.of(server, exchange).table());
+        TableState table = Target.of(server, exchange).table();
+        Following.refuseWrite(table);
+        units.keySet().forEach(field -> DurationUnits.checkField(table.schema(), field));
         holdToUnits(exchange, units);
         return Map.of();
     }
