@@ -84,12 +84,16 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** The node would look healthy with part of its work dead. Others take over from one that is gone. */
     private static void exitOnError(Thread thread, Throwable failure) {
-        try {
+        if (!(failure instanceof Error)) {
             LoggerFactory.getLogger(Node.class).error("Thread {} has failed", thread.getName(), failure);
+            return;
+        }
+        try {
+            // While another thread starts the logger, it only queues messages, and the halt would lose this one.
+            System.err.println("The node exits, since thread " + thread.getName() + " has failed");
+            failure.printStackTrace(System.err);
         } finally {
-            if (failure instanceof Error) {
-                Runtime.getRuntime().halt(EXIT_ON_ERROR);
-            }
+            Runtime.getRuntime().halt(EXIT_ON_ERROR);
         }
     }
 }

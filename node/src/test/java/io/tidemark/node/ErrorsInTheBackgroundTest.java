@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.util.ThreadPools;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOP_FallbackServiceProvider;
 
 /** After an Error a loop goes on, or else its node exits. */
 class ErrorsInTheBackgroundTest {
@@ -32,6 +35,12 @@ class ErrorsInTheBackgroundTest {
     @Test
     void aNodeExitsWhenAnErrorEndsWorkThatNobodyAwaits(@TempDir Path dir) throws Exception {
         assertThat(outputOf(FailingNode.class, dir, NodeCommand.EXIT_ON_ERROR)).contains("StackOverflowError: planned");
+    }
+
+    @Test
+    void aNodeSaysWhyItExitsEvenWhileItsLoggerIsStarting(@TempDir Path dir) throws Exception {
+        assertThat(outputOf(NodeWithNoLoggerYet.class, dir, NodeCommand.EXIT_ON_ERROR))
+                .contains("StackOverflowError: planned");
     }
 
     @Test
@@ -72,6 +81,25 @@ class ErrorsInTheBackgroundTest {
                     .addShutdownHook(
                             new Thread(() -> System.out.println("The pool is there: " + ThreadPools.getWorkerPool())));
             System.exit(0);
+        }
+    }
+
+    public static final class NodeWithNoLoggerYet extends NOP_FallbackServiceProvider {
+        private static final CompletableFuture<Void> STARTING = new CompletableFuture<>();
+
+        @Override
+        public void initialize() {
+            STARTING.complete(null);
+            new CompletableFuture<Void>().join();
+        }
+
+        static void main(String[] arguments) {
+            System.setProperty(LoggerFactory.PROVIDER_PROPERTY_KEY, NodeWithNoLoggerYet.class.getName());
+            Thread.ofPlatform().start(() -> NodeCommand.main(arguments));
+            STARTING.join();
+            new SystemScheduler().after(Duration.ZERO, () -> {
+                throw new StackOverflowError("planned");
+            });
         }
     }
 
