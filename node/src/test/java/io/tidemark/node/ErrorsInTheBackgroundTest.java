@@ -108,9 +108,10 @@ class ErrorsInTheBackgroundTest {
 
         static void main(String[] arguments) {
             Thread.ofPlatform().start(() -> NodeCommand.main(arguments));
-            Api.eventually()
-                    .dontCatchUncaughtExceptions()
-                    .until(() -> Thread.getDefaultUncaughtExceptionHandler() != null);
+            // Awaitility would put back the handler that it found, which may be none.
+            while (Thread.getDefaultUncaughtExceptionHandler() == null) {
+                Thread.onSpinWait();
+            }
             new SystemScheduler().after(Duration.ZERO, () -> {
                 throw new StackOverflowError("planned");
             });
