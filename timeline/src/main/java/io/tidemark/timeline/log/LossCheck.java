@@ -105,6 +105,14 @@ final class LossCheck {
         }
     }
 
+    /** For a slot that was free. If the log goes on behind it, that was a hole, and its writer is not at the end. */
+    boolean reachesPast(long slot) {
+        CompletableFuture<?> witnessed = scheduler.start(this::askWitness);
+        boolean hasNext = log.read(slot + 1).isPresent();
+        scheduler.awaitDone(witnessed, WITNESS_WAIT);
+        return hasNext || mustReach() > slot;
+    }
+
     void sawTheEnd(long startNanos) {
         endSeenNanos = startNanos;
     }

@@ -272,8 +272,13 @@ public final class Sequencer implements AutoCloseable {
         // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
         boolean gap = lastPutNanos.isEmpty()
                 || scheduler.since(lastPutNanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
+        // Or it may have taken over, and the store may have lost its fence.
+        CompletableFuture<Boolean> atTheEnd = gap
+                ? scheduler.fork(() -> promptly(() -> Optional.of(!timeline.reachesPast(slot))))
+                : CompletableFuture.completedFuture(true);
         if (!promptly(() -> Optional.of(log.trusts(slot)))
-                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
+                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))
+                || !scheduler.await(atTheEnd)) {
             return false;
         }
         awaitWitness.run();

@@ -139,6 +139,10 @@ public final class Timeline {
         return head;
     }
 
+    boolean reachesPast(long slot) {
+        return losses.reachesPast(slot);
+    }
+
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
     public synchronized Head forgetDroppedContents() {
         head = new Head(head.slot(), head.token(), head.state().emptied());

@@ -156,6 +156,28 @@ class LostObjectsTest {
     }
 
     @Test
+    void aDeposedSequencerAcknowledgesNothingInThePlaceOfALostFence() {
+        Sequencer paused = lead(store);
+        record(lead(store), "kept");
+        store.delete(List.of(slot(3)));
+        lose(WITNESS);
+        pause();
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+    }
+
+    @Test
+    void aDeposedSequencerDoesNotWriteOverTheLostSlotsOfItsSuccessor() {
+        Sequencer paused = lead(store);
+        record(lead(store), "kept");
+        store.delete(List.of(slot(3), slot(4)));
+        pause();
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+        assertMisses(slot(4), follower(store)::fresh);
+    }
+
+    @Test
     void aLostBoundaryHidesNoTrim() {
         Sequencer paused = lead(store);
         Timeline lagging = follower(store);
