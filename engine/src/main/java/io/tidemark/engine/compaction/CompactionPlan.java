@@ -91,7 +91,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
 
     private long deadline(DataFile file) {
         return file.vector() instanceof VectorRef vector
-                ? vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000
+                ? state.header().retention().erasureDeadline(vector.sinceMillis(), nowMillis)
                 : Long.MAX_VALUE;
     }
 

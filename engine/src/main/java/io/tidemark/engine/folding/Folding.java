@@ -18,6 +18,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collection;
@@ -94,13 +95,15 @@ public final class Folding {
 
     private void review(Effort effort, Predicate<Long> wanted) {
         reviews.run(() -> {
-            long oldEnough = term.scheduler().nowMillis()
-                    - term.state().header().retention().eraseSeconds() * 1000 / FOLDS_PER_ERASURE;
+            long now = term.scheduler().nowMillis();
+            Retention retention = term.state().header().retention();
+            long period = retention.eraseSeconds() * 1000;
+            long soonEnough = now + period - period / FOLDS_PER_ERASURE;
             Collection<DeleteLogRun> runs = runsOf(term.state()).values();
             boolean all = effort != Effort.BACKGROUND
                     || runs.stream().mapToLong(DeleteLogRun::deletes).sum()
                             <= term.settings().taskRows() / SHARE_OF_TASK_ROWS_ALWAYS_FOLDED
-                    || runs.stream().anyMatch(run -> run.sinceMillis() <= oldEnough);
+                    || runs.stream().anyMatch(run -> retention.erasureDeadline(run.sinceMillis(), now) <= soonEnough);
             try {
                 long through = merges.call(() -> inReview = term.state().instant());
                 List<Long> worthFolding = merge(through, all, effort);

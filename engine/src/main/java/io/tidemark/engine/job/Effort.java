@@ -17,8 +17,7 @@ public enum Effort {
 
     /** Whether dead contents must go from an object that may have held them since the given time. */
     public boolean mustErase(Term term, long sinceMillis) {
-        return this == PURGE
-                || term.scheduler().nowMillis() - sinceMillis
-                        >= term.state().header().retention().eraseSeconds() * 1000;
+        long now = term.scheduler().nowMillis();
+        return this == PURGE || term.state().header().retention().erasureDeadline(sinceMillis, now) <= now;
     }
 }

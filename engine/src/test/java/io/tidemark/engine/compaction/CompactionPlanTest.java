@@ -127,6 +127,13 @@ class CompactionPlanTest {
     }
 
     @Test
+    void rowsThatDiedByAClockFarAheadAreErasedAtOnce() {
+        add(1, FULL, 1);
+        assertThat(plan(-1000, 1)).isEmpty();
+        assertThat(plan(-365 * DAY, 1)).hasSize(1);
+    }
+
+    @Test
     void filesWhoseRowsDiedTogetherAreErasedEvenlyOverThePeriod() {
         add(100, FULL, 1);
         assertThat(LongStream.of(0, 1, 5, 9, 10)

@@ -13,6 +13,7 @@ import java.time.Duration;
  */
 public record Retention(long instantSeconds, long requestSeconds, long eraseSeconds, boolean keepsImports) {
     private static final long MAX_SECONDS = Duration.ofDays(36_500).toSeconds();
+    private static final long MOST_LEAD_MILLIS = Duration.ofMinutes(1).toMillis();
 
     public static final Retention DEFAULT = new Retention(
             Duration.ofHours(1).toSeconds(),
@@ -31,6 +32,12 @@ public record Retention(long instantSeconds, long requestSeconds, long eraseSeco
 
     public Retention(long instantSeconds, long requestSeconds, long eraseSeconds) {
         this(instantSeconds, requestSeconds, eraseSeconds, false);
+    }
+
+    /** A stamp well ahead of the clock tells no age, and erasing early loses nothing, so such contents are due at once. */
+    public long erasureDeadline(long sinceMillis, long nowMillis) {
+        long period = eraseSeconds * 1000;
+        return sinceMillis - nowMillis > Math.min(period / 16, MOST_LEAD_MILLIS) ? nowMillis : sinceMillis + period;
     }
 
     public Retention withInstantSeconds(long seconds) {

@@ -110,8 +110,7 @@ record Hibernation(Host host, Timeline timeline) {
         return state.filesAt(state.instant())
                 .map(DataFile::vector)
                 .filter(Objects::nonNull)
-                .mapToLong(vector ->
-                        vector.sinceMillis() + state.header().retention().eraseSeconds() * 1000)
+                .mapToLong(vector -> state.header().retention().erasureDeadline(vector.sinceMillis(), nowMillis))
                 .filter(deadline -> deadline > nowMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);
