@@ -17,6 +17,7 @@ import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -27,7 +28,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -83,6 +87,43 @@ class SmallHeapTest {
         assertThat(table.with("Accept", "text/csv").get("/rows").text().lines())
                 .hasSize(1 + 199_999)
                 .containsOnlyOnce("key-0");
+    }
+
+    @Test
+    void lookupsOfAFewLargeRowsAsParquetAreAnsweredOrTurnedAway() {
+        Api table = server.createTable("images", "", "depot string", "image string");
+        table.post("/indexes", "{'name': 'by_depot', 'columns': ['depot']}").ok();
+        table.awaitOutcome("by_depot");
+        Random random = new Random(1);
+        for (int part = 0; part < 20; part++) {
+            StringBuilder csv = new StringBuilder("depot,image\n");
+            for (int row = 0; row < 50; row++) {
+                byte[] image = new byte[60_000];
+                random.nextBytes(image);
+                csv.append("LHR,").append(HexFormat.of().formatHex(image)).append('\n');
+            }
+            table.commit(
+                            "r" + part,
+                            table.upload("rows", "text/csv", csv.toString().getBytes(StandardCharsets.UTF_8)))
+                    .ok();
+        }
+
+        Supplier<Integer> download = () -> {
+            try {
+                return table.with("Accept", Api.PARQUET)
+                        .post("/indexes/by_depot/lookup", "{'equals': 'LHR'}")
+                        .status();
+            } catch (UncheckedIOException turnedAwayHalfWay) {
+                return 503;
+            }
+        };
+        try (SystemScheduler threads = new SystemScheduler()) {
+            assertThat(threads.map(Collections.nCopies(16, download), 16, Supplier::get))
+                    .isSubsetOf(200, 503);
+        }
+        itIsStillThere();
+        Api.eventually().until(() -> download.get() == 200);
+        table.delete("").ok();
     }
 
     @Test

@@ -20,24 +20,30 @@ import org.jspecify.annotations.Nullable;
  * After an error the writer refuses all calls, so a file never has half a row. It does not close the stream.
  */
 public final class ParquetWriter {
-    private static final long GROUP_BYTES = 64 << 20;
+    public static final long GROUP_BYTES = 64 << 20;
     private static final int GROUP_ROWS = 1 << 20;
 
     private final List<Column> columns;
     private final List<SchemaElement> elements;
     private final FileSchema schema;
     private final FileWriter file;
+    private final long groupBytes;
     private @Nullable GroupWriter group;
     private int rows;
     private boolean usable = true;
 
     public ParquetWriter(List<Column> columns, OutputStream out) {
+        this(columns, out, GROUP_BYTES);
+    }
+
+    public ParquetWriter(List<Column> columns, OutputStream out, long groupBytes) {
         if (columns.isEmpty()) {
             throw ErrorCode.INVALID.error("Cannot write Parquet with no columns");
         }
         this.columns = List.copyOf(columns);
         this.elements = StoredTypes.elements(columns);
         this.schema = new FileSchema(elements);
+        this.groupBytes = groupBytes;
         this.file = new FileWriter(out);
     }
 
@@ -56,10 +62,15 @@ public final class ParquetWriter {
         }
         group.write(row);
         rows++;
-        if (group.rows() == GROUP_ROWS || group.sizeInBytes() >= GROUP_BYTES) {
+        if (group.rows() == GROUP_ROWS || heldBytes() >= groupBytes) {
             endGroup();
         }
         usable = true;
+    }
+
+    /** The size of the row group that has not been written yet. */
+    public long heldBytes() {
+        return group == null ? 0 : group.sizeInBytes();
     }
 
     /** @param location where the caller stores the bytes */

@@ -10,13 +10,18 @@ import java.util.Map;
 final class ParquetOutput implements RowOutput {
     private final ParquetWriter file;
 
-    ParquetOutput(OutputStream output, List<Column> columns) {
-        this.file = new ParquetWriter(columns, output);
+    ParquetOutput(OutputStream output, List<Column> columns, long groupBytes) {
+        this.file = new ParquetWriter(columns, output, groupBytes);
     }
 
     @Override
     public void write(Object[] row) {
         file.write(row);
+    }
+
+    @Override
+    public long heldBytes() {
+        return file.heldBytes();
     }
 
     @Override

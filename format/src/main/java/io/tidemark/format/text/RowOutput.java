@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.Map;
  * the stream is an {@link UncheckedIOException}.
  */
 public interface RowOutput {
+    /** A server writes many lookups at once, and each holds its row group. */
+    long SHORT_GROUP_BYTES = 8 << 20;
+
     static RowOutput open(MediaType type, OutputStream output, List<Column> columns, long instant) {
         return open(type, output, columns, instant, CsvOptions.DEFAULT);
     }
@@ -20,7 +24,7 @@ public interface RowOutput {
             case JSON -> JsonOutput.document(output, columns, instant);
             case JSON_LINES -> JsonOutput.lines(output, columns);
             case CSV -> new CsvOutput(output, columns, options);
-            case PARQUET -> new ParquetOutput(output, columns);
+            case PARQUET -> new ParquetOutput(output, columns, SHORT_GROUP_BYTES);
         };
     }
 
@@ -32,11 +36,19 @@ public interface RowOutput {
             long instant,
             CsvOptions options,
             Scheduler scheduler) {
+        if (type == MediaType.PARQUET) {
+            return new ParquetOutput(output, columns, ParquetWriter.GROUP_BYTES);
+        }
         RowOutput plain = open(type, output, columns, instant, options);
         return plain instanceof TextOutput text ? new ParallelOutput(text, output, scheduler) : plain;
     }
 
     void write(Object[] row);
+
+    /** What it has taken and even a flush cannot send on. */
+    default long heldBytes() {
+        return 0;
+    }
 
     /** Sends on the rows so far, where the format allows it. */
     void flush();

@@ -39,8 +39,8 @@ final class ReadMemory {
     }
 
     /** A lookup reads further ahead as its answer grows. */
-    static void followAnswer(Exchange exchange, long rows) {
-        if (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() > SMALL_ANSWER_BYTES) {
+    static void followAnswer(Exchange exchange, long rows, long heldBytes) {
+        if (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() + heldBytes > SMALL_ANSWER_BYTES) {
             exchange.reserveMemory(Pool.LARGE_READS, LARGE_ANSWER_BYTES);
             exchange.releaseMemory(Pool.SEARCHES);
         }

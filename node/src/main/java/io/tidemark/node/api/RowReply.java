@@ -57,7 +57,7 @@ final class RowReply {
         for (long rows = 1; row != null; rows++) {
             output.write(row);
             if (lookup) {
-                ReadMemory.followAnswer(exchange, rows);
+                ReadMemory.followAnswer(exchange, rows, output.heldBytes());
             }
             row = answer.hasNext() ? answer.next() : null;
             boolean urgent = rows == 1 && answer.candidates() > MOST_CANDIDATES_TO_HOLD;
