@@ -44,6 +44,11 @@ final class FinalCheck {
                 if (!isClosing(job.snapshot())) {
                     return;
                 }
+                LOG.debug(
+                        "Table {} closes index {} with a payment from instant {}",
+                        job.snapshot().id(),
+                        index.id(),
+                        job.pin());
                 payer.payAll(job);
                 Debt left = debt(term.state());
                 boolean halved = left.weight() < debt(job.snapshot()).weight() / 2;

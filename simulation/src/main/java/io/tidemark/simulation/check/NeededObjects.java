@@ -36,6 +36,7 @@ final class NeededObjects {
                 .values()
                 .forEach(run ->
                         run.shards().forEach(shard -> needed.add(shard.slice().location())));
+        state.ledger().runs().forEach(receipts -> needed.add(receipts.location()));
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

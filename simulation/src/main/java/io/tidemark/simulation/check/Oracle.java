@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,7 @@ public final class Oracle implements StoreWatcher {
     private final Set<Long> mayFail = new HashSet<>();
     private final Set<String> sabotaged = new HashSet<>();
     private final Set<String> hidden = new HashSet<>();
+    private final List<BiConsumer<Change, TableState>> watchers = new ArrayList<>();
     private long slots;
     private @Nullable ModelSource source;
     private long acknowledged;
@@ -74,6 +76,15 @@ public final class Oracle implements StoreWatcher {
 
     public void follow(ModelSource followed) {
         source = followed;
+    }
+
+    /** The watcher gets each later record as it lands, with the state after it. */
+    public void watch(BiConsumer<Change, TableState> watcher) {
+        watchers.add(watcher);
+    }
+
+    Readiness readiness() {
+        return readiness;
     }
 
     public TableModel model() {
@@ -324,6 +335,7 @@ public final class Oracle implements StoreWatcher {
         paths.note(before, change, after);
         world.reachIf(!after.tail().log().behind().isEmpty(), RarePath.FILE_LEFT_BEHIND);
         auditor.afterRecord(change, after);
+        watchers.forEach(watcher -> watcher.accept(change, after));
     }
 
     private Set<String> neededAt(long instant) {

@@ -33,6 +33,9 @@ public final class Oracles implements StoreWatcher {
         this.auditCache = new ReadCache(new InlineScheduler(world), Long.MAX_VALUE);
         this.mainName = mainName;
         this.main = new Oracle(world, objects, auditCache, mainSchema);
+        world.onLogging(
+                Readiness.PAYMENT_BEGINS,
+                told -> of((String) told[0]).readiness().paymentBegins((Long) told[1], (Long) told[2]));
     }
 
     public Oracle main() {

@@ -11,14 +11,22 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * An index becomes ready only with zero debt, or with none up to a recent cut and a bounded amount after it. The record does
- * not name its cut, so the state must show one: the start of a payment that began after the backfill and is still pinned.
+ * An index becomes ready only with zero debt, or with none up to its cut and a bounded amount after it. The cut is the start
+ * of that build's last payment, which began after the backfill and is still pinned.
  */
 final class Readiness {
+    /** No record tells a closing payment's pin from those of merges and other payments, so the sequencer's log does. */
+    static final String PAYMENT_BEGINS = "Table {} closes index {} with a payment from instant {}";
+
     private static final long MOST_FILES = 1024;
     private static final long MOST_ROWS = 1 << 25;
 
     private final Map<Long, Long> backfilledAt = new HashMap<>();
+    private final Map<Long, Long> lastPayments = new HashMap<>();
+
+    void paymentBegins(long index, long pin) {
+        lastPayments.merge(index, pin, Math::max);
+    }
 
     void check(TableState before, TableState after) {
         for (Index index : after.indexes().values()) {
@@ -36,16 +44,17 @@ final class Readiness {
                 .map(id -> Objects.requireNonNull(state.file(id)))
                 .toList();
         long backfilled = backfilledAt.getOrDefault(index.id(), Long.MAX_VALUE);
-        boolean afterACut = state.pins().values().stream()
-                .filter(pin -> pin.kind() == Pin.Kind.INDEX && pin.id() > backfilled)
-                .anyMatch(cut -> debt.stream().allMatch(file -> file.id() >= cut.fileIds()));
+        boolean afterTheCut = state.pins().get(lastPayments.getOrDefault(index.id(), 0L)) instanceof Pin cut
+                && cut.kind() == Pin.Kind.INDEX
+                && cut.id() > backfilled
+                && debt.stream().allMatch(file -> file.id() >= cut.fileIds());
         boolean bounded =
                 debt.size() <= Math.max(MOST_FILES, state.files().live().files() / 100)
                         && debt.stream().mapToLong(DataFile::rows).sum()
                                 <= Math.max(MOST_ROWS, state.files().live().rows() / 100);
         Violation.unless(
-                debt.isEmpty() || (afterACut && bounded),
+                debt.isEmpty() || (afterTheCut && bounded),
                 () -> "Index " + index.name() + " became ready with debt "
-                        + index.coverage().debt() + (afterACut ? ", which is too much" : " from before any cut"));
+                        + index.coverage().debt() + (afterTheCut ? ", which is too much" : " from before its cut"));
     }
 }

@@ -9,6 +9,12 @@ final class Mutations {
     private static final Edit OVERLAPPING_ROUNDS =
             new Edit("Rounds", "term.awaitCondition(() -> running.compareAndSet(false, true));", "");
 
+    /** Tries the final check while files from before its cut are still debt, which the product never does. */
+    private static final Edit CHECK_BEFORE_PAYING = new Edit(
+            "FinalCheck",
+            "payer.payAll(job);",
+            "long cut = job.pin(); if (passes(new IndexReadied(index.id(), cut))) return; payer.payAll(job);");
+
     private static final List<Mutation> TIMELINE = List.of(
             new Mutation(
                     "batch-state",
@@ -145,10 +151,33 @@ final class Mutations {
                             "Every file up to the cut has its run",
                             "Allow any small debt",
                             new Edit("IndexReadied", "debt.since() > cut", "cut != Long.MAX_VALUE"))
-                    .after(new Edit(
-                            "FinalCheck",
-                            "payer.payAll(job);",
-                            "if (passes(new IndexReadied(index.id(), job.pin()))) return; payer.payAll(job);")),
+                    .after(CHECK_BEFORE_PAYING),
+            new Mutation(
+                            "final-own-cut",
+                            "The cut is the start of the build's own last payment",
+                            "Take the start of an earlier job for it",
+                            new Edit(
+                                    "FinalCheck",
+                                    "long cut = job.pin();",
+                                    "long cut = job.snapshot().pins().headMap(job.pin(), false).values().stream()"
+                                            + ".filter(pin -> pin.kind() == Pin.Kind.INDEX).mapToLong(Pin::id).max().orElse(job.pin());"))
+                    .after(CHECK_BEFORE_PAYING),
+            new Mutation(
+                            "final-files",
+                            "Only a bounded number of files may be debt after the cut",
+                            "Lower the bound to one file; don't check it",
+                            new Edit("IndexReadied", "&& debt.isSmall()", ""))
+                    .after(
+                            new Edit("Debt", "SMALL_FILES = 1024", "SMALL_FILES = 1"),
+                            new Edit("Readiness", "MOST_FILES = 1024", "MOST_FILES = 1")),
+            new Mutation(
+                            "final-rows",
+                            "Their rows are bounded too",
+                            "Lower the bound to four rows; count only files",
+                            new Edit("Debt", "rows / Math.max(", "0 * Math.max("))
+                    .after(
+                            new Edit("Debt", "SMALL_ROWS = 1 << 25", "SMALL_ROWS = 4"),
+                            new Edit("Readiness", "MOST_ROWS = 1 << 25", "MOST_ROWS = 4")),
             new Mutation(
                     "read-debt",
                     "Lookups read a straggler's files directly until they are covered",

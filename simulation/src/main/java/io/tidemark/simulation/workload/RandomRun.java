@@ -102,6 +102,9 @@ public final class RandomRun {
             nemesis.begin();
             repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);
         }
+        if (!followed) {
+            temptToLose(neighbours.isEmpty());
+        }
         director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
         // Users die in the middle of whatever they do. What they have sent may still arrive.
         users.forEach(user -> user.process().kill());
@@ -115,6 +118,32 @@ public final class RandomRun {
                                 .flatMap(one -> one.oracle().stream())
                                 .toList())
                 .run();
+    }
+
+    /** Each of these gives the cluster a false reason for a step that cannot be undone. */
+    private void temptToLose(boolean ownsItsFiles) {
+        if (dice.chance(0.15)) {
+            cluster.oracle().watch(new RottenOutputs(cluster, user("rot").process())::afterRecord);
+        }
+        if (dice.chance(0.1)) {
+            Runnable loseCheckpoints = () ->
+                    cluster.faults().swallow(location -> location.contains("/checkpoints/"), dice.millis(200, 8000));
+            repeat(user("proxy"), Duration.ofSeconds(8), loseCheckpoints);
+        }
+        // Few seeds move keys or receipts at all, so this lasts until the faults heal.
+        if (dice.chance(0.4)) {
+            cluster.faults().swallow(RandomRun::holdsMovedKeysOrReceipts, Duration.ofMinutes(1));
+        }
+        if (ownsItsFiles && dice.chance(0.15)) {
+            Client client = user("repairer");
+            Repairer repairer = new Repairer(cluster, client);
+            cluster.oracle().watch(repairer::afterRecord);
+            repeat(client, Duration.ofSeconds(3), repairer::step);
+        }
+    }
+
+    private static boolean holdsMovedKeysOrReceipts(String location) {
+        return location.contains("/work/") && (location.endsWith(".keys") || location.endsWith(".receipts"));
     }
 
     private void startWriters() {

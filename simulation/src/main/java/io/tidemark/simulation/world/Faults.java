@@ -3,7 +3,9 @@ package io.tidemark.simulation.world;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -28,6 +30,8 @@ public final class Faults {
     private final List<Link> cuts = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
     private final List<String> hidden = new ArrayList<>();
+    private final Map<String, Long> wrongBytes = new HashMap<>();
+    private final List<Predicate<String>> swallowed = new ArrayList<>();
     private Rates rates = Rates.NONE;
 
     public Faults(World world) {
@@ -53,6 +57,23 @@ public final class Faults {
         world.after(duration, () -> hidden.remove(location));
     }
 
+    /** For a while, every node reads one byte of the object inverted. */
+    public void spoil(String location, long offset, Duration duration) {
+        world.note(() -> "spoilt byte " + offset + " of " + location + " for " + duration);
+        wrongBytes.put(location, offset);
+        world.after(duration, () -> wrongBytes.remove(location));
+    }
+
+    public boolean harms(String location) {
+        return wrongBytes.containsKey(location) || hidden.contains(location);
+    }
+
+    /** For a while, the store acknowledges puts to these locations and keeps nothing. */
+    public void swallow(Predicate<String> locations, Duration duration) {
+        swallowed.add(locations);
+        world.after(duration, () -> swallowed.remove(locations));
+    }
+
     /** For a while, the store answers these calls with an error. */
     public void refuse(Predicate<Call> calls, Function<Call, TidemarkException> error, Duration duration) {
         Refusal refusal = new Refusal(calls, error);
@@ -72,6 +93,25 @@ public final class Faults {
         return call.verb() == Call.Verb.READ && hidden.contains(call.subject());
     }
 
+    /** What a node gets in place of an object's bytes from an offset on. */
+    byte[] asRead(String location, long offset, byte[] stored) {
+        if (!(wrongBytes.get(location) instanceof Long wrong) || wrong < offset || wrong >= offset + stored.length) {
+            return stored;
+        }
+        byte[] read = stored.clone();
+        read[(int) (wrong - offset)] ^= (byte) 0xff;
+        return read;
+    }
+
+    boolean swallows(String location) {
+        boolean lost = swallowed.stream().anyMatch(locations -> locations.test(location));
+        if (lost) {
+            world.note(() -> "swallowed " + location);
+            world.reach(RarePath.PUT_SWALLOWED);
+        }
+        return lost;
+    }
+
     public Hold holdNext(Predicate<Call> matches) {
         Hold hold = new Hold(matches);
         holds.add(hold);
@@ -82,6 +122,8 @@ public final class Faults {
         rates = Rates.NONE;
         cuts.clear();
         hidden.clear();
+        wrongBytes.clear();
+        swallowed.clear();
         refusals.clear();
     }
 

@@ -55,6 +55,7 @@ public final class LogCapture implements SLF4JServiceProvider {
             Supplier<String> line = () -> level + " " + MessageFormatter.basicArrayFormat(pattern, arguments)
                     + (thrown == null ? "" : ": " + thrown);
             world.note(line);
+            world.logged(pattern, arguments);
             world.reachIf(pattern.contains("is set aside"), RarePath.WORKER_SET_ASIDE);
             boolean unexpected = level == Level.ERROR || (thrown != null && !(thrown instanceof TidemarkException));
             if (unexpected && !line.get().contains(Violation.PLANNED)) {

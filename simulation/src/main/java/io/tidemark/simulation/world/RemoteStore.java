@@ -46,7 +46,7 @@ public final class RemoteStore implements ObjectStore {
     @Override
     public byte[] get(String location) {
         world.reachIf(location.contains("/checkpoints/"), RarePath.CHECKPOINT_READ);
-        return send(Call.Verb.READ, location, () -> objects.get(location));
+        return send(Call.Verb.READ, location, () -> faults.asRead(location, 0, objects.get(location)));
     }
 
     @Override
@@ -55,7 +55,7 @@ public final class RemoteStore implements ObjectStore {
         byte[] bytes = send(Call.Verb.READ, slice.location(), () -> {
             byte[] read = new byte[Math.toIntExact(slice.length())];
             objects.read(slice, etag, read, 0);
-            return read;
+            return faults.asRead(slice.location(), slice.offset(), read);
         });
         System.arraycopy(bytes, 0, target, targetOffset, bytes.length);
     }
@@ -64,8 +64,10 @@ public final class RemoteStore implements ObjectStore {
     public void put(String location, byte[] bytes) {
         byte[] sent = bytes.clone();
         send(Call.Verb.PUT, location, () -> {
-            objects.put(location, sent);
-            landed(location, sent);
+            if (!faults.swallows(location)) {
+                objects.put(location, sent);
+                landed(location, sent);
+            }
             return true;
         });
     }
@@ -74,6 +76,9 @@ public final class RemoteStore implements ObjectStore {
     public boolean putIfAbsent(String location, byte[] bytes) {
         Call call = new Call(process.name(), Call.STORE, Call.Verb.PUT_IF_ABSENT, location);
         return send(call, () -> {
+            if (faults.swallows(location)) {
+                return true;
+            }
             boolean struck = faults.strikes(call);
             if (struck && world.dice().nextBoolean()) {
                 world.reach(RarePath.PUT_CONFLICTED);

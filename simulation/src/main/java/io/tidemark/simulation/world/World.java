@@ -2,7 +2,9 @@ package io.tidemark.simulation.world;
 
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ public final class World {
     private final @Nullable Consumer<String> trace;
     private final PriorityQueue<Step> queue = new PriorityQueue<>();
     private final Set<RarePath> reached = EnumSet.noneOf(RarePath.class);
+    private final Map<String, Consumer<Object[]>> logListeners = new HashMap<>();
     private long nanos;
     private long scheduled;
     private long steps;
@@ -73,6 +76,15 @@ public final class World {
         if (trace != null) {
             trace.accept(String.format(Locale.ROOT, "%10.4f %s", nanos / 1e9, line.get()));
         }
+    }
+
+    /** The listener gets the arguments of each line that a node logs with this pattern. */
+    public void onLogging(String pattern, Consumer<Object[]> listener) {
+        logListeners.put(pattern, listener);
+    }
+
+    void logged(String pattern, Object[] arguments) {
+        logListeners.getOrDefault(pattern, _ -> {}).accept(arguments);
     }
 
     public void after(Duration delay, Runnable action) {

@@ -22,7 +22,7 @@ class MutationsTest {
     @Test
     void everyMutationStillFitsTheProduct(@TempDir Path patches) throws IOException {
         for (Mutation mutation : Mutations.ALL) {
-            PatchedBuild.compile(Path.of(".."), mutation.edits(), patches.resolve(mutation.name()));
+            PatchedBuild.compile(Path.of(".."), mutation.allEdits(), patches.resolve(mutation.name()));
         }
     }
 

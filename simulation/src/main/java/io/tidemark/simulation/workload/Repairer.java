@@ -1,0 +1,130 @@
+package io.tidemark.simulation.workload;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.DeniedException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.simulation.check.Oracle;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.RarePath;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.FilesWithdrawn;
+import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A hasty operator, who repairs a table that has lost nothing, and gives up sound files at the first error. */
+final class Repairer {
+    private final Cluster cluster;
+    private final Client client;
+    private final Dice dice;
+    private final Oracle oracle;
+    /** Each object is troubled once, so that brief faults never add up to a lasting one. */
+    private final Set<String> troubled = new HashSet<>();
+
+    Repairer(Cluster cluster, Client client) {
+        this.cluster = cluster;
+        this.client = client;
+        this.dice = cluster.world().dice();
+        this.oracle = client.oracle();
+    }
+
+    void step() {
+        try {
+            if (dice.nextBoolean()) {
+                giveUpASoundFile();
+            } else {
+                repair();
+            }
+        } catch (TidemarkException e) {
+            if (!oracle.explains(e)) {
+                throw e;
+            }
+        }
+    }
+
+    void afterRecord(Change change, TableState state) {
+        Violation.unless(
+                !(change instanceof FilesWithdrawn), () -> "A sound object was given up at " + state.instant());
+        // Only a repair writes vectors and advances no file.
+        Violation.unless(
+                !(change instanceof VectorsGrown grown
+                        && grown.through() == 0
+                        && grown.files().isEmpty()),
+                () -> "A sound vector was replaced at " + state.instant());
+    }
+
+    /** An imported one, since those in the store may be hidden, and could then rightly be given up. */
+    private void giveUpASoundFile() {
+        oneOf(oracle.state()
+                        .retainedFiles()
+                        .filter(file -> file.source().outsideStore())
+                        .map(file -> file.source().location()))
+                .ifPresent(this::giveUp);
+    }
+
+    private void giveUp(String file) {
+        if (dice.nextBoolean()) {
+            TidemarkException denial = new DeniedException("Cannot read " + file + ": denied", new IOException());
+            trouble(file, new DamagedObjectException(file, "access to it is denied", denial), dice.millis(200, 15_000));
+        }
+        try {
+            client.execute(new Repair(List.of(file), false, false));
+        } catch (TidemarkException e) {
+            boolean expired = e.code() == ErrorCode.NOT_FOUND
+                    && oracle.state()
+                            .retainedFiles()
+                            .noneMatch(kept -> kept.source().location().equals(file));
+            if (e.code() != ErrorCode.REFUSED && !expired) {
+                throw e;
+            }
+            cluster.world().reachIf(!expired, RarePath.GIVE_UP_REFUSED);
+        }
+    }
+
+    private void repair() {
+        if (dice.nextBoolean()) {
+            oneOf(oracle.state()
+                            .retainedFiles()
+                            .map(DataFile::vector)
+                            .filter(Objects::nonNull)
+                            .map(vector -> vector.slice().location()))
+                    .ifPresent(vectors -> trouble(
+                            vectors,
+                            ErrorCode.UNAVAILABLE.error("Cannot read " + vectors + ": the reply broke off"),
+                            dice.millis(8000, 25_000)));
+        }
+        client.execute(new Repair(List.of(), false, dice.nextBoolean()));
+        cluster.world().reach(RarePath.REPAIR_DONE);
+    }
+
+    private void trouble(String location, TidemarkException error, Duration duration) {
+        if (troubled.add(location)) {
+            cluster.world().note(() -> "reads of " + location + " fail for " + duration);
+            oracle.allowToMiss(location);
+            cluster.faults()
+                    .refuse(
+                            call -> call.verb() == Call.Verb.READ
+                                    && call.subject().equals(location),
+                            _ -> error,
+                            duration);
+        }
+    }
+
+    private Optional<String> oneOf(Stream<String> locations) {
+        return Optional.of(locations.toList()).filter(all -> !all.isEmpty()).map(dice::oneOf);
+    }
+}
