@@ -109,13 +109,14 @@ class BackupTest {
             live.shell.ok("table create t id:long --key id");
             LongStream.range(0, 8).forEach(id -> live.write("t", id));
             // Taken while the node runs but rests, so that the backup lists a live server, as one does after a crash.
-            for (String store : stores) {
-                environment.putAll(
-                        Map.of("STORE", "live/" + store, "BACKUP", "backup/" + store, "TRIAL", "trial/" + store));
-                // A node's short-lived objects may go during a pass.
-                run(runbookSteps().get(0).strip() + " || " + runbookSteps().get(0));
-                run(runbookSteps().get(2));
-            }
+            Site.eventually().untilAsserted(() -> {
+                List<Path> before = Site.objects(folder.resolve("live"), "");
+                runOnEach(stores, runbookSteps().get(0));
+                assertThat(Site.objects(folder.resolve("live"), ""))
+                        .as("a pass is whole only if the node changed nothing during it")
+                        .isEqualTo(before);
+            });
+            runOnEach(stores, runbookSteps().get(2));
             if (stores.size() > 1) {
                 assertThatThrownBy(() -> site("trial", List.of("store")).close())
                         .hasMessageContaining("To try a backup, copy every store");
@@ -133,6 +134,14 @@ class BackupTest {
         }
         try (Site live = site("live", List.of("store"))) {
             assertThat(live.ids("scan t")).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+        }
+    }
+
+    private void runOnEach(List<String> stores, String step) throws IOException, InterruptedException {
+        for (String store : stores) {
+            environment.putAll(
+                    Map.of("STORE", "live/" + store, "BACKUP", "backup/" + store, "TRIAL", "trial/" + store));
+            run(step);
         }
     }
 

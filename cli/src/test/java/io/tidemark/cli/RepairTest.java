@@ -11,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -232,12 +231,7 @@ class RepairTest {
         site = Site.idle(folder);
         site.shell.ok("table create t id:long");
         site.write("t", 1);
-        Path file;
-        try (Stream<Path> all = Files.walk(folder.resolve("store"))) {
-            file = all.filter(path -> path.toString().endsWith(".parquet"))
-                    .findFirst()
-                    .orElseThrow();
-        }
+        Path file = Site.objects(folder.resolve("store"), ".parquet").getFirst();
         byte[] bytes = Files.readAllBytes(file);
         bytes[10] ^= 1;
         Files.write(file, bytes);

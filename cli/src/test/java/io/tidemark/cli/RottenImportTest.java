@@ -7,10 +7,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,21 +91,16 @@ class RottenImportTest {
             String late = busy.put("late.parquet", 1, ROWS).toUri().toString();
             busy.client.post("/v1/tables/t/commits", Map.of("request_id", "late", "files", List.of(late)));
 
-            Site.eventually()
-                    .atMost(Duration.ofSeconds(40))
-                    .ignoreExceptions()
-                    .until(() -> !sumsBelow(other).isEmpty());
+            Site.eventually().until(() -> !sumsBelow(other).isEmpty());
         }
     }
 
-    private List<Path> sums() throws IOException {
+    private List<Path> sums() {
         return sumsBelow(folder);
     }
 
-    private static List<Path> sumsBelow(Path site) throws IOException {
-        try (Stream<Path> objects = Files.walk(site.resolve("store/tables"))) {
-            return objects.filter(path -> path.toString().endsWith(".sums")).toList();
-        }
+    private static List<Path> sumsBelow(Path site) {
+        return Site.objects(site.resolve("store"), ".sums");
     }
 
     private void flipABit() throws IOException {

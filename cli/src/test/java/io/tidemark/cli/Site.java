@@ -6,6 +6,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
+import io.tidemark.store.FolderStore;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -44,6 +45,16 @@ final class Site implements AutoCloseable {
 
     static ConditionFactory eventually() {
         return await().pollInSameThread().pollInterval(Duration.ofMillis(100)).atMost(Duration.ofMinutes(2));
+    }
+
+    /** Unlike a plain walk, it passes over the files that a running node removes meanwhile. */
+    static List<Path> objects(Path store, String ending) {
+        try (FolderStore objects = new FolderStore(store)) {
+            return objects.list("", Integer.MAX_VALUE).stream()
+                    .filter(object -> object.location().endsWith(ending))
+                    .map(object -> store.resolve(object.location()))
+                    .toList();
+        }
     }
 
     String url() {

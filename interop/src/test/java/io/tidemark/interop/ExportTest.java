@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Table;
 import io.tidemark.format.schema.ColumnDefinition;
-import java.io.IOException;
+import io.tidemark.store.FolderStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,9 +67,14 @@ class ExportTest {
         return folder.resolve("export" + exports++).toString();
     }
 
-    private List<Path> stored(String pattern) throws IOException {
-        try (Stream<Path> files = Files.walk(folder.resolve("cluster"))) {
-            return files.filter(file -> file.toString().matches(pattern)).toList();
+    /** A plain walk fails on the files that the running nodes remove meanwhile. */
+    private List<Path> stored(String pattern) {
+        Path root = folder.resolve("cluster/store");
+        try (FolderStore store = new FolderStore(root)) {
+            return store.list("", Integer.MAX_VALUE).stream()
+                    .map(object -> root.resolve(object.location()))
+                    .filter(file -> file.toString().matches(pattern))
+                    .toList();
         }
     }
 }

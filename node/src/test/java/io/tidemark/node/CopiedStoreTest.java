@@ -152,23 +152,22 @@ class CopiedStoreTest {
                 .toList();
     }
 
-    /** As {@code rclone sync}, which passes over files that vanish meanwhile. */
+    /** As {@code rclone sync}. A running node may write during a pass, which tears the copy, so it is then repeated. */
     static void sync(Path from, Path to) {
         FolderStore source = new FolderStore(from);
         FolderStore target = new FolderStore(to);
-        List<String> wanted = source.list("", Integer.MAX_VALUE).stream()
+        Api.eventually().ignoreException(MissingObjectException.class).until(() -> {
+            List<String> wanted = keysOf(source);
+            target.delete(
+                    keysOf(target).stream().filter(key -> !wanted.contains(key)).toList());
+            wanted.forEach(key -> target.putIfAbsent(key, source.get(key)));
+            return keysOf(source).equals(wanted);
+        });
+    }
+
+    private static List<String> keysOf(ObjectStore store) {
+        return store.list("", Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .toList();
-        List<String> present = target.list("", Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
-                .toList();
-        target.delete(present.stream().filter(key -> !wanted.contains(key)).toList());
-        for (String key : wanted) {
-            try {
-                target.putIfAbsent(key, source.get(key));
-            } catch (MissingObjectException vanished) {
-                // Nothing needs it any more.
-            }
-        }
     }
 }

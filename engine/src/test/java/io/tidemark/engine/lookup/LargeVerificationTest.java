@@ -104,6 +104,30 @@ class LargeVerificationTest {
     }
 
     @Test
+    void keysThatWereWrittenAgainTakeSurveysByThePageAndOnlyUntilTheyAreCompacted() {
+        int suspectsOfAPage = 32;
+        table.taskRows = 256 * suspectsOfAPage;
+        List<List<Object[]>> files = files(1, 10 * suspectsOfAPage, row -> "id" + row);
+        table.firstImport(files, files::get);
+        table.upsert(files.getFirst().toArray(Object[][]::new));
+        table.settle();
+
+        // Both versions of each key are suspects. One survey finds a page of them, and another reads their keys.
+        assertThat(surveysForDuplicates()).isLessThanOrEqualTo(2 * 20 + 2);
+
+        table.compact(() -> {});
+        assertThat(surveysForDuplicates()).isLessThanOrEqualTo(2);
+    }
+
+    private int surveysForDuplicates() {
+        table.surveysOnWorkers.set(0);
+        table.reader.verify("by_postcode", null);
+        int ofComparing = table.surveysOnWorkers.getAndSet(0);
+        assertThat(table.reader.verify("by_id", null).duplicateKeys()).isZero();
+        return table.surveysOnWorkers.get() - ofComparing;
+    }
+
+    @Test
     void deletesThatTakeSeveralStretchesCountNoFileTwice() {
         table.hasWorkers = false;
         List<Object[]> rows = files(1, 600_000, row -> "id" + row).getFirst();
