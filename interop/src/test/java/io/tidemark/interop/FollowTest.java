@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -955,6 +956,75 @@ class FollowTest {
             assertThat(scan.planFiles())
                     .extracting(task -> task.residual().toString())
                     .containsExactly(Expressions.equal("code", code).toString());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bucket", "identity", "truncate"})
+    void anEarlierSnapshotIsPlannedAfterAReplacementRetypedItsPartitionColumn(String transform) throws IOException {
+        Function<Schema, PartitionSpec> specOf = schema -> (switch (transform) {
+                    case "bucket" -> PartitionSpec.builderFor(schema).bucket("code", 16);
+                    case "identity" -> PartitionSpec.builderFor(schema).identity("code");
+                    default -> PartitionSpec.builderFor(schema).truncate("code", 4);
+                })
+                .build();
+        TableIdentifier id = TableIdentifier.of("db", name);
+        Schema text = new Schema(optional(1, "code", Types.StringType.get()));
+        source = lake.createTable(id, text, specOf.apply(text));
+        for (String code : List.of("2020-01-02", "2021-03-04")) {
+            source.newAppend()
+                    .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {code})))
+                    .commit();
+        }
+        long then = current();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        boolean dates = !transform.equals("truncate");
+        Schema retyped = new Schema(optional(1, "code", dates ? Types.DateType.get() : Types.IntegerType.get()));
+        lake.buildTable(id, retyped)
+                .withPartitionSpec(specOf.apply(retyped))
+                .replaceTransaction()
+                .commitTransaction();
+        source.refresh();
+        Object today = dates ? LocalDate.of(2022, 5, 6) : 8;
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {today})))
+                .commit();
+
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+            assertThat(IcebergGenerics.read(served).useSnapshot(then).build())
+                    .extracting(row -> row.get(0))
+                    .containsExactlyInAnyOrder("2020-01-02", "2021-03-04");
+            assertThat(IcebergGenerics.read(served)
+                            .useSnapshot(then)
+                            .where(Expressions.equal("code", "2020-01-02"))
+                            .build())
+                    .extracting(row -> row.get(0))
+                    .containsExactly("2020-01-02");
+        }
+        assertThat(rowsServed(Expressions.equal("code", dates ? today.toString() : today)))
+                .containsExactly(List.of(today.toString()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableThatWasLoadedBeforeARenameOrADropIsStillRead(boolean drop) throws IOException {
+        create(2);
+        append(0, 3, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table held = tidemark.loadTable(TableIdentifier.of("default", name));
+            (drop
+                            ? source.updateSchema().deleteColumn("code")
+                            : source.updateSchema().renameColumn("code", "raw"))
+                    .commit();
+            // Spark names the snapshot that it has loaded.
+            assertThat(IcebergGenerics.read(held)
+                            .useSnapshot(current())
+                            .where(Expressions.equal("code", "c1"))
+                            .build())
+                    .extracting(row -> row.get(0))
+                    .containsExactly(1);
         }
     }
 

@@ -286,7 +286,12 @@ public final class FollowedTable {
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
         SourceFilter meant = new SourceFilter(
-                metadata, schemasOfClient(request, snapshotId), scan.schema(), caseSensitive, planning.dialect());
+                metadata,
+                schemasOfClient(request, snapshotId),
+                scan.schema(),
+                caseSensitive,
+                planning.dialect(),
+                hiddenFrom(planning.dialect(), request, List.of()).hasAll());
         Expression certain = meant.certain(filter);
         IndexedSnapshot indexed = isBoundAsNow()
                 ? IndexedSnapshot.of(

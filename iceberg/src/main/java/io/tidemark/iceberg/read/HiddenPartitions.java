@@ -14,7 +14,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.iceberg.types.Types.StructType;
@@ -25,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * such a spec in the table, Spark leaves no condition to the partitions.
  *
  * <p>Iceberg Java cannot parse NaN or infinity in a partition. It also binds each spec to today's schema, even to read an
- * earlier snapshot. It then tests the filter by today's names, and takes a widened or dropped column's value in today's
- * type, which for a dropped one is null.
+ * earlier snapshot. It then tests the filter by today's names and types, and takes a widened, retyped or dropped column's value in
+ * today's type, which for a dropped one is null.
  *
- * @param renamed the filter has a name that means something else today
+ * @param misleading the filter has a name that means something else today
+ * @param retyped the ids of the columns that the client may know by another type than today's
  * @param wanted the ids of the columns that the client reads, or by which it deletes rows
  */
-record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed, Set<Integer> wanted) {
+record HiddenPartitions(
+        Dialect dialect, TableMetadata metadata, boolean misleading, Set<Integer> retyped, Set<Integer> wanted) {
     /** No source gets that far. */
     private static final int SPEC_ID = Integer.MAX_VALUE;
 
@@ -46,9 +47,16 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
             boolean pinned,
             PlanRequest request,
             Stream<DeleteFile> deletes) {
-        boolean renamed = pinned
-                && PlanRequest.namesIn(request.json().path("filter"))
-                        .anyMatch(name -> theirs.stream().anyMatch(then -> misleads(metadata, then, name)));
+        boolean misleading = PlanRequest.namesIn(request.json().path("filter"))
+                .anyMatch(name -> theirs.stream()
+                        .anyMatch(then -> misleads(metadata, then, name)
+                                && (pinned || leavesPartitionsInDoubt(metadata, then, name))));
+        Set<Integer> retyped = theirs.stream()
+                .filter(_ -> pinned)
+                .flatMap(then -> TypeUtil.indexById(then.asStruct()).values().stream())
+                .filter(column -> isRetyped(metadata, column))
+                .map(NestedField::fieldId)
+                .collect(Collectors.toSet());
         Stream<Integer> read = theirs.stream()
                 .flatMap(schema -> schema.columns().stream())
                 .filter(column -> request.uses(column.name()))
@@ -56,18 +64,19 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
         Stream<Integer> deleting = deletes.flatMap(file -> Stream.ofNullable(file.equalityFieldIds()))
                 .flatMap(List::stream);
         return new HiddenPartitions(
-                dialect, metadata, renamed, Stream.concat(read, deleting).collect(Collectors.toSet()));
+                dialect,
+                metadata,
+                misleading,
+                retyped,
+                Stream.concat(read, deleting).collect(Collectors.toSet()));
     }
 
-    /** Adds that spec to a table's metadata, if a plan may need it. */
+    /**
+     * Adds that spec to the metadata of a table with partitions. Clients keep what they have loaded, so they must have it
+     * before the change that calls for it.
+     */
     static void addSpec(ObjectNode json, TableMetadata metadata) {
-        boolean oddSource = metadata.specs().stream()
-                .flatMap(spec -> spec.fields().stream())
-                .anyMatch(field -> isOdd(metadata, field.sourceId()));
-        if (oddSource
-                || metadata.schemas().stream()
-                        .anyMatch(then ->
-                                then.idToName().values().stream().anyMatch(name -> misleads(metadata, then, name)))) {
+        if (hasPartitions(metadata) && !metadata.specsById().containsKey(SPEC_ID)) {
             json.withArray("partition-specs")
                     .addObject()
                     .put("spec-id", SPEC_ID)
@@ -75,15 +84,12 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
         }
     }
 
-    /** Whether the column is dropped, widened or of floating-point numbers. */
-    private static boolean isOdd(TableMetadata metadata, int columnId) {
-        Type today = metadata.schema().findType(columnId);
-        return today == null
-                || today.typeId() == TypeID.FLOAT
-                || today.typeId() == TypeID.DOUBLE
-                || metadata.schemas().stream()
-                        .anyMatch(then ->
-                                then.findType(columnId) instanceof Type type && type.typeId() != today.typeId());
+    private static boolean hasPartitions(TableMetadata metadata) {
+        return metadata.specs().stream().anyMatch(spec -> !spec.fields().isEmpty());
+    }
+
+    boolean hasAll() {
+        return dialect == Dialect.JAVA && misleading;
     }
 
     boolean has(ContentFile<?> file) {
@@ -103,9 +109,10 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
             return true;
         }
         return dialect == Dialect.JAVA
-                && (renamed
+                && (misleading
+                        || retyped.contains(field.sourceId())
                         || isNonFinite(value)
-                        || PlannedPartition.isNarrower(
+                        || PlannedPartition.isOfAnotherType(
                                 value, spec.partitionType().fields().get(place)));
     }
 
@@ -116,13 +123,26 @@ record HiddenPartitions(Dialect dialect, TableMetadata metadata, boolean renamed
         return json;
     }
 
-    /** Whether the name meant a column then that it does not mean today, in a table with partitions. */
+    /** Whether the name meant a column or a type then that it does not mean today. */
     private static boolean misleads(TableMetadata metadata, Schema then, String name) {
         NestedField meant = find(then, name);
         NestedField today = find(metadata.schema(), name);
-        return meant != null
-                && (today == null || today.fieldId() != meant.fieldId())
-                && metadata.specs().stream().anyMatch(PartitionSpec::isPartitioned);
+        return meant != null && (today == null || today.fieldId() != meant.fieldId() || isRetyped(metadata, meant));
+    }
+
+    /** The plan cannot apply a condition on a name with two meanings, so the client must. */
+    private static boolean leavesPartitionsInDoubt(TableMetadata metadata, Schema then, String name) {
+        return find(metadata.schema(), name) instanceof NestedField today
+                && Stream.concat(Stream.of(today), Stream.ofNullable(find(then, name)))
+                        .anyMatch(column -> SourceFilter.mayBeLeftToPartitions(metadata, column));
+    }
+
+    /** A replacement keeps a column's id, and may give it any type. */
+    private static boolean isRetyped(TableMetadata metadata, NestedField then) {
+        return metadata.schema().findType(then.fieldId()) instanceof Type today
+                && (today.isPrimitiveType()
+                        ? !TypeUtil.isPromotionAllowed(then.type(), today.asPrimitiveType())
+                        : today.typeId() != then.type().typeId());
     }
 
     private static @Nullable NestedField find(Schema schema, String name) {

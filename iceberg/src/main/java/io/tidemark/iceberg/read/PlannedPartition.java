@@ -20,7 +20,7 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
-/** Iceberg cannot write the partition of a file whose spec has a dropped or widened column, or only dropped fields. */
+/** Iceberg cannot write the partition of a file whose spec has a dropped, widened or retyped column, or only dropped fields. */
 final class PlannedPartition {
     private static final int WIDEST_PRECISION = 38;
 
@@ -75,13 +75,21 @@ final class PlannedPartition {
     }
 
     private static boolean isOdd(StructLike partition, int place, NestedField field) {
-        return isUnknown(field) || (place < partition.size() && isNarrower(partition.get(place, Object.class), field));
+        return isUnknown(field)
+                || (place < partition.size() && isOfAnotherType(partition.get(place, Object.class), field));
     }
 
     /** A scan of an earlier snapshot gives values in the types of that time. */
-    static boolean isNarrower(@Nullable Object value, NestedField field) {
-        TypeID type = field.type().typeId();
-        return (value instanceof Integer && type == TypeID.LONG) || (value instanceof Float && type == TypeID.DOUBLE);
+    static boolean isOfAnotherType(@Nullable Object value, NestedField field) {
+        if (value == null || isUnknown(field)) {
+            return false;
+        }
+        return switch (field.type()) {
+            case Types.DecimalType decimal ->
+                !(value instanceof BigDecimal number && number.scale() == decimal.scale());
+            case Types.FixedType fixed -> !(value instanceof ByteBuffer bytes && bytes.remaining() == fixed.length());
+            case Type other -> !other.typeId().javaClass().isInstance(value);
+        };
     }
 
     private static boolean isUnknown(NestedField field) {

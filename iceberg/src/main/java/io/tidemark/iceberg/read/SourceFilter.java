@@ -36,15 +36,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param theirs each schema that the client may be using
  * @param planned the schema in which the scan is planned
+ * @param hidden the client gets no partitions for this filter, so it leaves no condition to them
  */
 record SourceFilter(
-        TableMetadata metadata, List<Schema> theirs, Schema planned, boolean caseSensitive, Dialect dialect) {
+        TableMetadata metadata,
+        List<Schema> theirs,
+        Schema planned,
+        boolean caseSensitive,
+        Dialect dialect,
+        boolean hidden) {
     private static final Set<Operation> EQUALITIES =
             Set.of(Operation.EQ, Operation.IN, Operation.NOT_EQ, Operation.NOT_IN);
 
     /** Whether Iceberg Java orders values of the type otherwise than the statistics of files, or than engines. */
     static boolean isMisjudged(Type type) {
         return type.typeId() == TypeID.UUID || isFloating(type);
+    }
+
+    /** By a client that has only the source's own specs, as one that loaded the table from release 0.3.0. */
+    static boolean mayBeLeftToPartitions(TableMetadata metadata, NestedField column) {
+        return metadata.specs().stream()
+                .allMatch(spec -> spec.getFieldsBySourceId(column.fieldId()).stream()
+                        .anyMatch(part -> part.transform().preservesOrder()));
     }
 
     /** In the planned schema's names, and without the conditions whose name has meant several columns. */
@@ -112,7 +125,7 @@ record SourceFilter(
                 .toList();
         if (meant.stream().map(field -> meaning(field, predicate)).distinct().count() > 1) {
             refuseIfLeftToPartitions(
-                    meant.stream(),
+                    hidden ? Stream.empty() : meant.stream(),
                     predicate,
                     "that name has meant several columns since this snapshot, and the request does not say which it"
                             + " means. Read it through a catalog with warehouse=manifests, or from the source.");
@@ -142,10 +155,7 @@ record SourceFilter(
     }
 
     private void refuseIfLeftToPartitions(Stream<NestedField> fields, UnboundPredicate<?> predicate, String why) {
-        if (dialect.filtersByPartitions()
-                && fields.anyMatch(field -> metadata.specs().stream()
-                        .allMatch(spec -> spec.getFieldsBySourceId(field.fieldId()).stream()
-                                .anyMatch(part -> part.transform().preservesOrder())))) {
+        if (dialect.filtersByPartitions() && fields.anyMatch(field -> mayBeLeftToPartitions(metadata, field))) {
             throw ErrorCode.INVALID.error("Cannot plan a filter on the partition column "
                     + predicate.ref().name() + ": " + why);
         }
