@@ -1,6 +1,7 @@
 package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Table;
@@ -115,6 +116,31 @@ class FlinkTest {
                     .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 1_300)
                             .mapToObj(id -> "+I[" + id + "]")
                             .toList());
+        }
+    }
+
+    @Test
+    void aQueryThatLooksLikeSparksFailsOnlyIfItWouldDropANegativeZero() throws Exception {
+        for (String name : List.of("positive", "negative")) {
+            cluster.client
+                    .createTable(
+                            name,
+                            List.of(COLUMNS.getFirst(), new ColumnDefinition("x", "double", false)),
+                            List.of(),
+                            null)
+                    .writer()
+                    .write("a", List.of(new Object[] {1L, name.equals("negative") ? -0.0 : 0.0}, new Object[] {2L, -1.0
+                    }))
+                    .instantOrThrow();
+        }
+        String query = "SELECT x FROM tidemark.`default`.%s WHERE x >= 0e0 OR (x IS NOT NULL AND id = 9)";
+        List<String> job = List.of(
+                Flink.restCatalog("tidemark", cluster.url(0) + "/iceberg"),
+                query.formatted("positive"),
+                query.formatted("negative"));
+        try (Flink flink = start("zeros", Map.of(), job)) {
+            assertThatThrownBy(() -> flink.awaitEnd(PATIENCE)).hasMessageContaining("Infinity");
+            assertThat(flink.rows()).containsExactly("+I[0.0]");
         }
     }
 

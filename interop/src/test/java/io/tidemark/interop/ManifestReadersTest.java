@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,12 +17,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.parquet.example.data.Group;
@@ -103,9 +107,17 @@ class ManifestReadersTest extends WithJavaCatalog {
     void aTableWithAFileThatWouldBeMisreadIsPlannedOnTheServer() throws Exception {
         take("ordinary", "double", "optional double v;", row -> row.append("v", 0.0));
         take("zero", "double", "optional double v;", row -> row.append("v", -0.0));
-        take("nan", "float", "optional float v;", row -> row.append("v", Float.NaN));
+        take("shown", "float", "optional float v;", row -> row.append("v", Float.NaN));
+        takeNaNBetweenBounds("nan");
         takeUuids("uuids");
-        assertThat(load("ordinary").newScan().getClass().getSimpleName()).isEqualTo("DataTableScan");
+        // Spark's streams fail under a plan.
+        for (String name : List.of("ordinary", "shown")) {
+            assertThat(load(name).newScan().getClass().getSimpleName()).isEqualTo("DataTableScan");
+        }
+        for (String name : List.of("shown", "nan")) {
+            assertThat(firstColumn(IcebergGenerics.read(load(name)).where(Expressions.greaterThan("v", 5f))))
+                    .containsExactly(Float.NaN);
+        }
         for (String name : List.of("zero", "nan", "uuids")) {
             assertThat(load(name).newScan().getClass().getSimpleName()).isEqualTo("RESTTableScan");
         }
@@ -151,6 +163,33 @@ class ManifestReadersTest extends WithJavaCatalog {
                 .hasSize(1);
         own.writer().delete("b", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
         assertThat(planLikeFlink(atLeastZero)).hasSize(1);
+    }
+
+    @Test
+    void whatStopsFlinkExcludesNoRowOnAnyPageOfAPlan() throws IOException {
+        var own = cluster.client.createTable(
+                "paged", List.of(new ColumnDefinition("v", "float", false)), List.of(), null);
+        List<Object> values = Arrays.asList(-0.0f, 1.0f, Float.POSITIVE_INFINITY, Float.NaN, null);
+        own.writer()
+                .write("a", values.stream().map(value -> new Object[] {value}).toList())
+                .instantOrThrow();
+        for (int file = 0; file < 3; file++) {
+            own.writer()
+                    .write("b" + file, List.<Object[]>of(new Object[] {-2.0f}))
+                    .instantOrThrow();
+        }
+        // So long a filter leaves room for two files on a page.
+        Expression filter = Expressions.or(
+                Expressions.equal("v", 0.0f),
+                Expressions.notIn(
+                        "v", IntStream.range(0, 80_000).mapToObj(i -> 1e6f + i).toList()));
+        Table table = catalog.loadTable(TableIdentifier.of("default", "paged"));
+        assertThat(table.newScan().filter(filter).planFiles())
+                .hasSize(4)
+                .allMatch(task -> ExpressionParser.toJson(task.residual()).contains("Infinity"));
+        assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))
+                .hasSize(8)
+                .containsAll(values);
     }
 
     @ParameterizedTest
@@ -235,16 +274,36 @@ class ManifestReadersTest extends WithJavaCatalog {
         commit(table, "optional fixed_len_byte_array(16) v (UUID) = 1;", rows);
     }
 
+    /** As Arrow writes it. */
+    private static void takeNaNBetweenBounds(String table) throws IOException {
+        cluster.client.createTable(table, List.of(new ColumnDefinition("v", "float", false)), List.of(), null);
+        Path path = write(
+                table,
+                "optional float v;",
+                List.of(row -> row.append("v", 1f), row -> row.append("v", 2.345f), row -> row.append("v", 3f)));
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+        int middle = IntStream.range(0, bytes.limit())
+                .filter(at -> bytes.getFloat(at) == 2.345f)
+                .findFirst()
+                .orElseThrow();
+        commit(table, Files.write(path, bytes.putFloat(middle, Float.NaN).array()));
+    }
+
     private static void take(String table, String type, String field, Consumer<Group> row) throws IOException {
         cluster.client.createTable(table, List.of(new ColumnDefinition("v", type, false)), List.of(), null);
         commit(table, field, List.of(row));
     }
 
     private static void commit(String table, String fields, List<Consumer<Group>> rows) throws IOException {
+        commit(table, write(table, fields, rows));
+    }
+
+    private static Path write(String table, String fields, List<Consumer<Group>> rows) throws IOException {
         Path path = Files.createDirectories(folder.resolve("lake")).resolve(table + ".parquet");
         MessageType type = MessageTypeParser.parseMessageType("message m { " + fields + " }");
         try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(path))
                 .withType(type)
+                .withPageWriteChecksumEnabled(false)
                 .build()) {
             for (Consumer<Group> values : rows) {
                 Group row = new SimpleGroup(type);
@@ -252,6 +311,10 @@ class ManifestReadersTest extends WithJavaCatalog {
                 writer.write(row);
             }
         }
+        return path;
+    }
+
+    private static void commit(String table, Path path) {
         URI file = path.toUri();
         cluster.client.post(
                 "/v1/tables/" + table + "/commits", Map.of("request_id", "file", "files", List.of(file.toString())));

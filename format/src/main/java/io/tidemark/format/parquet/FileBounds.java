@@ -9,6 +9,8 @@ import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +22,15 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** From a footer's statistics, a range of encoded keys for each column that holds all its values but null. */
 final class FileBounds {
     /** Floats hide NaN, and writers have disagreed on the order of the other kinds. */
     private static final Set<Kind> TRUSTED =
             Set.of(Kind.INT32, Kind.INT64, Kind.DATE, Kind.MILLIS, Kind.MICROS, Kind.TEXT);
+
+    private static final Set<Kind> FLOATING = Set.of(Kind.FLOAT16, Kind.FLOAT, Kind.DOUBLE);
 
     private static final int MOST_BYTES = 24;
     private static final KeyRange NOTHING = new KeyRange(new byte[0], new byte[0]);
@@ -58,6 +63,41 @@ final class FileBounds {
                 .anyMatch(chunk -> chunk.isSetStatistics()
                         && (chunk.getStatistics().isSetMin_value()
                                 || chunk.getStatistics().isSetMin()));
+    }
+
+    /** The rows of the groups in which floating-point values have a number for their upper bound. It hides any NaN there. */
+    static RoaringBitmap rowsBelowANumber(FileMetaData metadata, Projection projection) {
+        RoaringBitmap rows = new RoaringBitmap();
+        long first = 0;
+        for (RowGroup group : metadata.getRow_groups()) {
+            if (group.getNum_rows() > 0
+                    && projection.sources().stream()
+                            .map(Projection.Source::leaf)
+                            .filter(leaf -> FLOATING.contains(leaf.meaning().kind()))
+                            .anyMatch(leaf -> endsAtANumber(group.getColumns()
+                                    .get(leaf.index())
+                                    .getMeta_data()
+                                    .getStatistics()))) {
+                rows.add(first, first + group.getNum_rows());
+            }
+            first += group.getNum_rows();
+        }
+        return rows;
+    }
+
+    private static boolean endsAtANumber(@Nullable Statistics statistics) {
+        byte[] max = statistics == null
+                ? null
+                : statistics.isSetMax_value() ? statistics.getMax_value() : statistics.getMax();
+        if (max == null) {
+            return false;
+        }
+        ByteBuffer bound = ByteBuffer.wrap(max).order(ByteOrder.LITTLE_ENDIAN);
+        return switch (max.length) {
+            case Float.BYTES -> !Float.isNaN(bound.getFloat());
+            case Double.BYTES -> !Double.isNaN(bound.getDouble());
+            default -> true;
+        };
     }
 
     private static boolean trusted(FileMetaData metadata, Leaf leaf) {

@@ -35,6 +35,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Inspects and opens the Parquet files of a store. */
 public final class ParquetFiles {
@@ -160,6 +161,11 @@ public final class ParquetFiles {
 
     public boolean hasUuidBounds(ParquetSource source, List<Column> columns) {
         return fromFooter(source, columns, FileBounds::anyOfUuids);
+    }
+
+    /** The rows in which the column's statistics would not show a NaN. */
+    public RoaringBitmap rowsThatWouldHideNaN(ParquetSource source, Column column) {
+        return fromFooter(source, List.of(column), FileBounds::rowsBelowANumber);
     }
 
     boolean hasUnportableTypes(ParquetSource source) {

@@ -7,25 +7,44 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Flink tests each row with its own copy of the filter, by Iceberg's order, in which -0.0 is less than 0. Nothing in a
- * plan changes that, so a plan is refused if Flink would drop such a row.
+ * plan changes that, so a plan is refused if Flink would drop such a row. Where the request may be another client's, the
+ * plan gets a {@link FlinkStop} instead.
  */
 record DroppedZeros(NodeContext context, CatalogTable table, long at, Dialect dialect, JsonNode request) {
-    void refuseInFiles(List<DataFile> files) {
-        for (Column column : doubted()) {
-            refuse(column, files, file -> holdsLiveOne(file, column));
-        }
+    FlinkStop checkFiles(List<DataFile> files) {
+        return check(files, DataFile::source, this::holdsLiveOne);
     }
 
-    void refuseInCopies(List<ParquetSource> copies) {
-        for (Column column : doubted()) {
-            refuse(column, copies, copy -> new OddValues(context).holdsNegativeZero(copy, column));
+    FlinkStop checkCopies(List<ParquetSource> copies) {
+        return check(copies, copy -> copy, new OddValues(context)::holdsNegativeZero);
+    }
+
+    private <T> FlinkStop check(List<T> files, Function<T, ParquetSource> sourceOf, BiPredicate<T, Column> holds) {
+        OddValues values = new OddValues(context);
+        FlinkStop stop = FlinkStop.NONE;
+        for (Column column : comparedWithZero()) {
+            BooleanSupplier found = () ->
+                    !values.firstAmong(files, file -> holds.test(file, column)).isEmpty();
+            if (!isFromFlink(column)) {
+                // Spark's queries must not wait for a read of a whole large table.
+                if (OddValues.areTooMany(files.stream().map(sourceOf), 1) || found.getAsBoolean()) {
+                    stop = new FlinkStop(column.name());
+                }
+            } else if (found.getAsBoolean()) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot plan a comparison of " + column.name()
+                                + " with 0: the column holds -0.0, which Flink would miss. Write ABS(x) = 0 for x = 0, and ABS(x) = x for x >= 0.");
+            }
         }
+        return stop;
     }
 
     private boolean holdsLiveOne(DataFile file, Column column) {
@@ -38,28 +57,24 @@ record DroppedZeros(NodeContext context, CatalogTable table, long at, Dialect di
         return dead.isEmpty() || values.holdsLiveNegativeZero(file.source(), column, dead::contains);
     }
 
-    private <T> void refuse(Column column, List<T> files, Predicate<T> holds) {
-        if (!new OddValues(context).firstAmong(files, holds).isEmpty()) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot plan a comparison of " + column.name()
-                            + " with 0: the column holds -0.0, which Flink would miss. Write ABS(x) = 0 for x = 0, and ABS(x) = x for x >= 0.");
-        }
-    }
-
-    /** Flink ignores letter case, and IcebergGenerics minds it and means Iceberg's order. */
-    private List<Column> doubted() {
-        if (dialect != Dialect.JAVA || new PlanRequest(request).caseSensitive()) {
-            return List.of();
-        }
+    private List<Column> comparedWithZero() {
         return table.state().schema().columns().stream()
-                .filter(column -> OddValues.isFloating(column.type())
+                .filter(column -> dialect == Dialect.JAVA
+                        && OddValues.isFloating(column.type())
                         && zerosThatDrop(request.path("filter"), column, false)
-                                .anyMatch(zero -> !isFromSpark(zero, column)))
+                                .findAny()
+                                .isPresent())
                 .toList();
     }
 
+    /** By default Flink ignores letter case, and IcebergGenerics minds it and means Iceberg's order. */
+    private boolean isFromFlink(Column column) {
+        return !new PlanRequest(request).caseSensitive()
+                && zerosThatDrop(request.path("filter"), column, false).anyMatch(zero -> !mayBeFromSpark(zero, column));
+    }
+
     /** Spark tests the rows itself. It gives a literal its column's type, and names its snapshot or adds a test for null. */
-    private boolean isFromSpark(JsonNode zero, Column column) {
+    private boolean mayBeFromSpark(JsonNode zero, Column column) {
         return zero.isFloatingPointNumber()
                 && (request.hasNonNull("snapshot-id") || new PlanRequest(request).testsNotNull(column));
     }

@@ -24,7 +24,7 @@ record OddValues(NodeContext context) {
     private static final int PARALLEL_READS = 8;
     private static final int FILES_AT_A_TIME = 64;
 
-    // A load reads no more than this to spare its client a plan.
+    // No more than this is read for a client that may not need the answer.
     private static final long MOST_VALUES = 1L << 26;
     private static final int VALUES_PER_FILE = 1 << 14;
 
@@ -42,16 +42,20 @@ record OddValues(NodeContext context) {
                 .filter(file -> file.etag() != null)
                 .toList();
         List<Column> floating = columnsWith(state, OddValues::isFloating);
-        long values = foreign.stream()
-                .mapToLong(file -> VALUES_PER_FILE + (long) file.rows())
-                .sum();
         return foreign.stream().anyMatch(file -> file.binding().displaced())
                 || (!foreign.isEmpty()
                         && !columnsWith(state, Type.Primitive.UUID::equals).isEmpty())
-                || values * floating.size() > MOST_VALUES
+                || areTooMany(foreign.stream(), floating.size())
                 || (!floating.isEmpty()
                         && !firstAmong(foreign, file -> mayHoldAny(file, floating))
                                 .isEmpty());
+    }
+
+    static boolean areTooMany(Stream<ParquetSource> files, int columns) {
+        return columns
+                        * files.mapToLong(file -> VALUES_PER_FILE + (long) file.rows())
+                                .sum()
+                > MOST_VALUES;
     }
 
     /** It reads the whole column, and remembers the answer. */
@@ -94,7 +98,20 @@ record OddValues(NodeContext context) {
     }
 
     private boolean holds(ParquetSource file, Column column, Kind kind) {
-        return context.cache().get(new Holds(file, column, kind), () -> read(file, column, kind, _ -> false), _ -> 0);
+        return context.cache()
+                .get(
+                        new Holds(file, column, kind),
+                        () -> read(file, column, kind, harmless(file, column, kind)),
+                        _ -> 0);
+    }
+
+    /** Java's own writer leaves no usable bounds beside a NaN, and then nothing is skipped. */
+    private IntPredicate harmless(ParquetSource file, Column column, Kind kind) {
+        if (kind != Kind.NAN || file.binding().constants().containsKey(column.id())) {
+            return _ -> false;
+        }
+        IntPredicate hiding = context.parquet().rowsThatWouldHideNaN(file, column)::contains;
+        return hiding.negate();
     }
 
     private boolean read(ParquetSource file, Column column, Kind kind, IntPredicate dead) {

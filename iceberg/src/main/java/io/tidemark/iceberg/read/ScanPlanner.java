@@ -73,12 +73,12 @@ public final class ScanPlanner {
         DroppedZeros zeros = new DroppedZeros(context, table, at, dialect, request);
         if (selection != null
                 && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
-            zeros.refuseInCopies(copies);
+            JsonNode guarded = zeros.checkCopies(copies).addTo(residual);
             ObjectNode page = Json.object();
             ArrayNode tasks = page.putArray("file-scan-tasks");
             for (ParquetSource copy : copies) {
                 String path = IcebergPaths.of(context.store(), copy.location());
-                addTask(tasks, table, table.iceberg().dataFile(path, copy.size(), copy.rows(), Map.of()), residual);
+                addTask(tasks, table, table.iceberg().dataFile(path, copy.size(), copy.rows(), Map.of()), guarded);
             }
             return page;
         }
@@ -90,8 +90,7 @@ public final class ScanPlanner {
         SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot);
         ofSnapshot.refuseMisledFilter(planned, request.path("filter"));
         dialect.checkReadable(table.state().schema(), ofSnapshot.asInspectedToday(planned), request);
-        zeros.refuseInFiles(planned);
-        return pageAndRest(table, snapshot, files, residual);
+        return pageAndRest(table, snapshot, files, residual, zeros.checkFiles(planned));
     }
 
     /** A file of the matching rows, or none if there are no such rows. Null if whole files are better. */
@@ -120,31 +119,35 @@ public final class ScanPlanner {
                                 != SnapshotIds.fingerprintAt(table.state(), snapshot.instant()))) {
             throw ErrorCode.EXPIRED.error("Cannot finish the plan: its snapshot has expired. Scan again.");
         }
-        return pageAndRest(table, snapshot, files, token.path("filter"));
+        return pageAndRest(table, snapshot, files, token.path("filter"), FlinkStop.of(token));
     }
 
     /** Each task and each token repeats the filter. So with a long one a reply has few, and a token leads to further tokens. */
-    private ObjectNode pageAndRest(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {
+    private ObjectNode pageAndRest(
+            CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter, FlinkStop stop) {
         int copies = Math.max(
                 2, FILTER_BYTES_PER_LIST / Math.max(1, filter.toString().length()));
         int pageFiles = Math.min(SnapshotFiles.BATCH_FILES, copies);
         int first = Math.min(pageFiles, files.size());
-        ObjectNode reply = page(table, snapshot, files.subList(0, first), filter);
+        ObjectNode reply = page(table, snapshot, files.subList(0, first), filter, stop);
         files.stream()
                 .skip(first)
                 .gather(Gatherers.windowFixed(Math.max(pageFiles, Math.ceilDiv(files.size() - first, copies))))
-                .forEach(rest -> reply.withArray("plan-tasks").add(token(table, snapshot, rest, filter)));
+                .forEach(rest -> reply.withArray("plan-tasks").add(token(table, snapshot, rest, filter, stop)));
         return reply;
     }
 
-    private static String token(CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter) {
+    private static String token(
+            CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter, FlinkStop stop) {
         ObjectNode token = Json.object().put("table", table.state().id()).put("instant", snapshot.instant());
         token.put("history", SnapshotIds.fingerprintAt(table.state(), snapshot.instant()));
         files.forEach(token.putArray("files")::add);
+        stop.writeTo(token);
         return token.set("filter", filter).toString();
     }
 
-    private ObjectNode page(CatalogTable table, Snapshot snapshot, List<Long> fileIds, JsonNode filter) {
+    private ObjectNode page(
+            CatalogTable table, Snapshot snapshot, List<Long> fileIds, JsonNode filter, FlinkStop stop) {
         List<DataFile> files =
                 fileIds.stream().map(id -> fileOf(table, snapshot, id)).toList();
         ObjectNode page = Json.object();
@@ -154,7 +157,10 @@ public final class ScanPlanner {
         for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files, dialect)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = addTask(
-                    tasks, table, file.data(), residuals.apply(file.source().id()));
+                    tasks,
+                    table,
+                    file.data(),
+                    stop.addTo(residuals.apply(file.source().id())));
             if (file.deletes() instanceof DeleteFile deletes) {
                 task.putArray("delete-file-references")
                         .add(deleteNumbers.computeIfAbsent(
