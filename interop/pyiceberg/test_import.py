@@ -56,6 +56,22 @@ class ImportTest(TableTest):
         self.load().add_files([self.put("b.parquet", pa.table({"id": [4], "hour": [6]}))])
         self.assertCountEqual([(row["id"], row["hour"]) for row in self.own_rows()], [(1, 0), (2, 0), (3, 5), (4, 6)])
 
+    def test_an_upsert_passes_over_such_a_file_if_its_bounds_exclude_the_keys(self) -> None:
+        long_text, cut_character = "m" * 30, "a" + "é" * 20
+        day = datetime.date(2027, 1, 5)
+        old = {"id": [-5, 2], "code": ["", long_text], "town": [cut_character] * 2, "day": [day] * 2}
+        self.put("hour=0/a.parquet", pa.table(old))
+        self.import_folder()
+        new = {"id": [3], "code": ["n"], "town": ["z"], "day": [datetime.date(2027, 1, 6)], "hour": [0]}
+        self.assertEqual(self.load().upsert(pa.table(new), join_cols=["id", "hour"]).rows_inserted, 1)
+        for column in ["id", "code", "day"]:
+            self.assertEqual(self.load().upsert(pa.table(new), join_cols=[column]).rows_inserted, 0)
+        for column, values in old.items():
+            for value in values:
+                with self.assertRaisesRegex(FileNotFoundError, "in-a-path-for-null"):
+                    self.load().upsert(pa.table(new | {column: [value]}), join_cols=[column, "hour"])
+        self.assertCountEqual([row["id"] for row in self.own_rows()], [-5, 2, 3])
+
     def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
         self.put("area=west/a.parquet", pa.table({"id": [1]}))
         self.import_folder()

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
@@ -79,7 +80,7 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
             writeEntries(
                     ManifestFiles.writeDeleteManifest(FORMAT_VERSION, spec, out, snapshotId), DeleteFile.class::cast);
         } else {
-            writeEntries(ManifestFiles.write(FORMAT_VERSION, spec, out, snapshotId), this::withEmptyStatistics);
+            writeEntries(ManifestFiles.write(FORMAT_VERSION, spec, out, snapshotId), this::withStatistics);
         }
         return out.toByteArray();
     }
@@ -139,10 +140,17 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
     }
 
     /** Polars fails on a filter if they are absent. */
-    private org.apache.iceberg.DataFile withEmptyStatistics(ContentFile<?> file) {
+    private org.apache.iceberg.DataFile withStatistics(ContentFile<?> file) {
         return DataFiles.builder(spec)
                 .copy((org.apache.iceberg.DataFile) file)
-                .withMetrics(new Metrics(file.recordCount(), Map.of(), null, Map.of(), null, Map.of(), Map.of()))
+                .withMetrics(new Metrics(
+                        file.recordCount(),
+                        Map.of(),
+                        null,
+                        Map.of(),
+                        null,
+                        Objects.requireNonNullElse(file.lowerBounds(), Map.of()),
+                        Objects.requireNonNullElse(file.upperBounds(), Map.of())))
                 .build();
     }
 

@@ -23,8 +23,7 @@ record PythonGuards(IcebergView view, MetadataFolder folder, Map<ParquetSource, 
             "pyiceberg-would-take-a-zero-false-or-empty-value-in-a-path-for-null--use-another-client.parquet";
 
     Optional<DeleteFile> of(SnapshotFiles.Described file) {
-        StructLike partition = file.data().partition();
-        if (IntStream.range(0, partition.size()).anyMatch(i -> isFalsy(partition.get(i, Object.class)))) {
+        if (losesValue(file)) {
             return Optional.of(view.deleteFile(file.data(), folder.path(LOST_VALUE), 1, 1));
         }
         ParquetSource source = file.source().source();
@@ -35,6 +34,11 @@ record PythonGuards(IcebergView view, MetadataFolder folder, Map<ParquetSource, 
             return Optional.of(folder.deletes(file.data(), file.source().id(), RoaringBitmap.bitmapOf(source.rows())));
         }
         return Optional.empty();
+    }
+
+    static boolean losesValue(SnapshotFiles.Described file) {
+        StructLike partition = file.data().partition();
+        return IntStream.range(0, partition.size()).anyMatch(i -> isFalsy(partition.get(i, Object.class)));
     }
 
     private static boolean isFalsy(Object value) {

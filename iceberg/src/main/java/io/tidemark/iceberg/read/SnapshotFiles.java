@@ -248,7 +248,9 @@ final class SnapshotFiles {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
         PythonGuards guards = forPython ? new PythonGuards(table.iceberg(), folder, quirksOf(block.stream())) : null;
-        for (Described file : describe(block, dead)) {
+        List<Described> described = describe(block, dead);
+        for (Described file :
+                forPython ? context.scheduler().map(described, PARALLEL_WRITES, this::avoidable) : described) {
             long addedAt = file.source.addedAt();
             (addedAt == snapshot.instant() ? added : existing).add(new Manifest.Entry(file.data, addedAt));
             if (file.deletes != null) {
@@ -265,6 +267,16 @@ final class SnapshotFiles {
                                 .stream())
                 .map(folder::manifest)
                 .toList();
+    }
+
+    /** PyIceberg fails on a file whose path it would misread, so a filter must be able to keep it from that file. */
+    private Described avoidable(Described file) {
+        return PythonGuards.losesValue(file)
+                ? new Described(
+                        file.source,
+                        new FooterBounds(context, table.iceberg()).addTo(file.data, file.source.source()),
+                        file.deletes)
+                : file;
     }
 
     /** An instant that has expired stands for itself, and is no snapshot's id. */
