@@ -10,6 +10,6 @@ An outside test of query engines dropped a source's partition column. Spark's ti
 
 **Test.** `FollowTest.aDroppedPartitionColumnKeepsItsValuesForEarlierSnapshotsAndForDeletes`.
 
-**Open.** In the run with Spark and Flink, the source's next append also merged the old data manifests, and both catalogs then gave the overwritten row. The plan had no deletes. Planning with the dropped column put back into the schema changed nothing, and was undone. A test had seemed to need it, but that test took whichever task came first. The likely cause, not proved, is that the merge wrote those partitions as null, so that the source's own metadata no longer ties the deletes to their files.
+**Open.** In the run with Spark and Flink, the source's next append also merged the old data manifests, and both catalogs then gave the overwritten row. The plan had no deletes. Planning with the dropped column put back into the schema changed nothing, and was undone. A test had seemed to need it, but that test took whichever task came first. [The merge had written those partitions as null](a-source-erased-its-partitions.md).
 
 **Ruled out by reading.** A plan widens a condition on a tiny number, such as 1e-50, to the partitions of zero. A source with such partitions now has the spec with no fields, so Spark tests every row itself.

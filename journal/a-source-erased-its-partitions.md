@@ -1,0 +1,17 @@
+# A source erased its partitions, and overwritten rows came back
+
+**Found by** an outside test with Spark and Flink. It is open (`known-bugs/iceberg/35`).
+
+**How it shows.** Flink upserts a row of a partitioned source. The source drops the partition field and its column, and appends. The old row is then back in the source's own catalog, in our plans and in a new follower. A follower that took the append as a plain one stays right.
+
+**Cause.** Iceberg 1.12 merges the old spec's manifests under today's schema. The merged manifest has the Avro type `null` for that field, while a lone manifest of deletes is not rewritten and keeps `north`. By Iceberg's rule the delete no longer applies. So the damage is in the source's snapshot, and its next compaction would write the old row for good.
+
+**Why it is not fixed.**
+
+| Option | Verdict |
+| --- | --- |
+| Apply such deletes to the whole spec | It is exact only if they name the partition's columns, and otherwise deletes rows that are live. |
+| Take each erased partition from its file's first row | It can be right where the file has the column. Plans would have to match deletes without Iceberg's planner, and we would disagree with every other reader of the snapshot. |
+| Refuse the snapshot | It stops followers that are right, until the source rewrites those files, which makes the old row permanent. |
+
+Rewriting the source's data files before the column is dropped leaves no such deletes.
