@@ -25,13 +25,26 @@ public final class KnownFolder {
 
     private KnownFolder() {}
 
-    /** As {@link Stores#open}, but starts no cluster where the node with this {@code dir} has served one. */
+    /**
+     * As {@link Stores#open}, but starts no cluster where a disk should be mounted, or where the node with this {@code dir}
+     * has served one.
+     */
     public static ClusterStore open(StoreConfig config, @Nullable Path dir) {
-        if (dir == null || !Locations.isFileUri(config.main().toString())) {
+        return open(config, dir, Mounts.OF_THIS_MACHINE);
+    }
+
+    static ClusterStore open(StoreConfig config, @Nullable Path dir, Mounts mounts) {
+        if (!Locations.isFileUri(config.main().toString())) {
+            return Stores.open(config);
+        }
+        ObjectStore folder = Stores.openPlain(config.main());
+        if (claimOf(folder).isEmpty()) {
+            config.addresses().forEach(mounts::requireMounted);
+        }
+        if (dir == null) {
             return Stores.open(config);
         }
         ObjectStore notes = new FolderStore(dir);
-        ObjectStore folder = Stores.openPlain(config.main());
         String address = config.main() + "\n";
         String noted = read(dir.resolve(NOTE));
         boolean served = noted.startsWith(address);

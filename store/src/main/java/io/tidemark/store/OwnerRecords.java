@@ -9,7 +9,7 @@ import java.util.Optional;
  * The records in a log, data or upload store of which main store it belongs to. Each is made with put-if-absent.
  *
  * <pre>
- * layout/owners/N = envelope("TMOW", 1, json({"main": {"address": uri, "claimEtag": text}, "store": uri, "mark": text, "settled": bool}))
+ * layout/owners/N = envelope("TMOW", 1, json({"main": {"address": uri, "claimEtag": text, "disk": text}, "store": uri, "mark": text, "settled": bool}))
  * </pre>
  */
 final class OwnerRecords {
@@ -36,6 +36,11 @@ final class OwnerRecords {
 
     Optional<Owner> owner(List<ObjectInfo> listed) {
         return listed.stream().map(this::read).filter(Owner::settled).findFirst();
+    }
+
+    /** The newest first. */
+    List<Owner> owners() {
+        return list().stream().map(this::read).filter(Owner::settled).toList();
     }
 
     Owner read(ObjectInfo listed) {

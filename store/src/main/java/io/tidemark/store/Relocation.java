@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import java.util.List;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -66,10 +67,10 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
                     last,
                     to + " is no fresh copy, since another main store has used it. Copy it from the backup again.");
         }
-        Optional<Owner> ofSource;
+        List<Owner> ofSource;
         try (ObjectStore source = Stores.openPlain(from)) {
             source.get(LayoutDescriptor.CLAIM);
-            ofSource = ownerOf(source);
+            ofSource = new OwnerRecords(source).owners();
         } catch (TidemarkException e) {
             if (e instanceof DeniedException && ofTarget.isEmpty()) {
                 throw e;
@@ -77,7 +78,7 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
             // It is lost, as it may be in a restore.
             return;
         }
-        if (ofSource.filter(this::isThisMainStore).isPresent()) {
+        if (isOwnedHere(ofSource)) {
             throw refuse(last, IN_USE);
         }
         if (ofSource.isEmpty() && ofTarget.isEmpty()) {
@@ -89,6 +90,13 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
                             + LayoutDescriptor.CLAIM
                             + " in " + from + ".");
         }
+    }
+
+    /** A fresh copy has none of the marks of an earlier main store at its address. Not every record has its mark. */
+    private boolean isOwnedHere(List<Owner> newestFirst) {
+        return newestFirst.stream()
+                .takeWhile(this::isThisMainStore)
+                .anyMatch(owner -> place(wanted.main()).has(owner.mark()));
     }
 
     private boolean isThisMainStore(Owner owner) {

@@ -13,12 +13,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given. */
-record StorePlace(URI address, ObjectStore store, Scheduler scheduler) {
+record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mounts) {
     static final String MARKS = LayoutDescriptor.FOLDER + "marks/";
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(10);
 
-    /** In a folder the claim's ETag tells a copy at the same path on another machine. */
-    record Main(URI address, String claimEtag) {}
+    /** Of two folders at one path, the claim's ETag tells a copy of the files, and the disk a snapshot. */
+    record Main(URI address, String claimEtag, String disk) {}
+
+    StorePlace(URI address, ObjectStore store, Scheduler scheduler) {
+        this(address, store, scheduler, Mounts.OF_THIS_MACHINE);
+    }
 
     enum Sighting {
         ITSELF,
@@ -41,7 +45,8 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler) {
                 fullAddress(),
                 store.stat(LayoutDescriptor.CLAIM)
                         .orElseThrow(() -> new MissingObjectException(store.uriOf(LayoutDescriptor.CLAIM)))
-                        .etag());
+                        .etag(),
+                mounts.diskOf(address));
     }
 
     String mark() {

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.Optional;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,6 +162,41 @@ class TenancyTest {
     }
 
     @Test
+    void aSnapshotOfTheDiskAtTheSamePathOnAnotherMachineIsRefusedWhileTheOriginalRuns() throws IOException {
+        ObjectStore main = Stores.openPlain(at("main"));
+        Tenancy running = tenancyOn("first machine", main);
+        running.require();
+        copy("main", "snapshot");
+        ObjectStore snapshot = new ForwardingStore(Stores.openPlain(at("snapshot"))) {
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                return (location.equals(LayoutDescriptor.CLAIM) ? main : inner).stat(location);
+            }
+        };
+        duringABid = running::renew;
+
+        assertFails(ErrorCode.INVALID, "has nodes that are running", tenancyOn("second machine", snapshot)::require);
+
+        running.renew();
+        duringABid = () -> {};
+        tenancyOn("first machine, rebooted", main).require();
+    }
+
+    @Test
+    void aRestoreThatTookTheOldStoreByMistakeChoosesAgainAfterAFreshCopy() throws IOException {
+        copy("main", "backup");
+        copy("data", "copied data");
+        move("main", "lost");
+        start("copy");
+
+        move("copy", "discarded");
+        copy("backup", "copy");
+
+        start("copy", "copied data").guarded(at("copied data")).delete(List.of(FILE));
+        assertRefusedWithNoChange("was set up with", "copy", "data");
+    }
+
+    @Test
     void aRestoredClusterNeverGoesBackToItsOldStoreOrToAnotherCopyOfIt() throws IOException {
         copy("data", "spare data");
         restoreBoth();
@@ -239,6 +276,16 @@ class TenancyTest {
 
         Stores.openPlain(at("lake")).put("tables/shipments/part-0.parquet", new byte[1]);
         start("lake");
+    }
+
+    private Tenancy tenancyOn(String machine, ObjectStore main) throws IOException {
+        Path none = folder.resolve("none");
+        Mounts mounts = new Mounts(none, none, Files.writeString(folder.resolve(machine), machine));
+        return new Tenancy(
+                new StorePlace(at("main"), main, clock, mounts),
+                new StorePlace(at("data"), Stores.openPlain(at("data")), clock),
+                () -> {},
+                clock);
     }
 
     private void restoreBoth() throws IOException {

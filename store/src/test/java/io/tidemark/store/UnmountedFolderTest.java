@@ -61,6 +61,30 @@ class UnmountedFolderTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"a disk", "a disk/below/store", "link/store"})
+    void noClusterStartsWhereTheSystemExpectsADisk(String store) throws IOException {
+        Path listed = Files.createDirectory(temporary.toRealPath().resolve("a disk"));
+        Files.createSymbolicLink(temporary.resolve("link"), listed);
+        String root = "/dev/a / ext4 rw 0 0\n";
+        String line = "/dev/b " + listed.toString().replace(" ", "\\040") + " ext4 nofail 0 0\n";
+        Mounts mounts = new Mounts(
+                Files.writeString(temporary.resolve("fstab"), root + line + "#/dev/c " + point + " ext4\n"),
+                Files.writeString(temporary.resolve("mounts"), root),
+                temporary.resolve("boot"));
+        StoreConfig config = StoreConfig.of(temporary.resolve(store).toUri());
+
+        assertFails(ErrorCode.UNAVAILABLE, "is not mounted", () -> KnownFolder.open(config, null, mounts));
+        assertThat(listed).isEmptyDirectory();
+        KnownFolder.open(StoreConfig.of(point.toUri()), null, mounts).close();
+
+        Files.writeString(mounts.present(), root + line);
+        KnownFolder.open(config, null, mounts).close();
+
+        Files.writeString(mounts.present(), root);
+        KnownFolder.open(config, null, mounts).close();
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "below/store"})
     void isUnavailableUntilItIsBack(String below) throws IOException {
         try (ClusterStore store =
