@@ -204,6 +204,30 @@ class LostDeletesTest {
     }
 
     @Test
+    void aLogThatIsCutBackLeadsToNoStateWhoseVectorCleanupHasDeleted() throws IOException {
+        Path store = folder.resolve("store");
+        site.close();
+        site = new Site(folder, store, "--set=upkeep_millis=3600000", "--set=file_rows=50", "--set=clean_millis=1000");
+        site.shell.ok("delete t --key 1");
+        site.shell.ok("compact t");
+        Path vector = Site.eventually().ignoreExceptions().until(() -> newest(".vectors"), Files::exists);
+        Path slots = store.resolve("log/" + site.client.get("/v1/tables/t").path("id").asText() + "/slots");
+        List<Path> earlier = entriesOf(slots);
+        site.shell.ok("delete t --key 2");
+        site.shell.ok("compact t");
+        Site.eventually().until(() -> !Files.exists(vector));
+        site.close();
+        for (Path object : entriesOf(slots, store.resolve("witness"))) {
+            if (!earlier.contains(object)) {
+                Files.delete(object);
+            }
+        }
+        start();
+
+        assertThat(site.ids("scan t")).isEqualTo(allBut(1, 2));
+    }
+
+    @Test
     void aSoundVectorCannotBeGivenUp() throws IOException {
         site.shell.ok("delete t --key 1");
         foldAndClean();
@@ -260,6 +284,14 @@ class LostDeletesTest {
                     .max(Comparator.comparing(path -> path.toFile().lastModified()))
                     .orElseThrow();
         }
+    }
+
+    private static List<Path> entriesOf(Path... folders) {
+        return Stream.of(folders)
+                .flatMap(folder -> Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of))
+                .flatMap(entry ->
+                        entry.isDirectory() ? entriesOf(entry.toPath()).stream() : Stream.of(entry.toPath()))
+                .toList();
     }
 
     private static List<Long> allBut(long... dead) {

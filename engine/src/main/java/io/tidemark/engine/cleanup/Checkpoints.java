@@ -30,6 +30,7 @@ public final class Checkpoints {
     private final Timeline timeline;
     private volatile @Nullable Checkpoint last;
     private volatile long lastNanos;
+    private volatile long writtenInstant;
 
     public Checkpoints(Term term, Timeline timeline) {
         this.term = term;
@@ -72,13 +73,28 @@ public final class Checkpoints {
         Checkpoint previous = last;
         Head head = timeline.known();
         if (head.slot() >= slotOfNext(previous, term.settings())) {
-            write(head);
-            // The boundary stays one checkpoint behind, so that followers go on reading slots.
-            if (previous.slot() > 1) {
-                timeline.log().trimThrough(previous.slot());
-            }
+            follow(previous, head);
         } else if (isOld(head)) {
             replaceLog();
+        }
+    }
+
+    /** From then on, the loss of a slot cannot take the table back to before this instant. */
+    public void cover(long instant) {
+        if (writtenInstant < instant) {
+            Checkpoint previous = timeline.log().latestCheckpoint();
+            Head head = timeline.known();
+            if (previous.slot() < head.slot()) {
+                follow(previous, head);
+            }
+        }
+    }
+
+    private void follow(Checkpoint previous, Head head) {
+        write(head);
+        // The boundary stays one checkpoint behind, so that followers go on reading slots.
+        if (previous.slot() > 1) {
+            timeline.log().trimThrough(previous.slot());
         }
     }
 
@@ -103,6 +119,7 @@ public final class Checkpoints {
         // Slices shrink faster than the interval, so that a low setting divides even a tiny table.
         double slots = (double) term.settings().checkpointSlots();
         last = timeline.log().writeCheckpoint(head, (int) Math.min(slots * slots, TableLog.SLICE_ENTRIES));
+        writtenInstant = head.state().instant();
         lastNanos = term.scheduler().nanoTime();
     }
 }

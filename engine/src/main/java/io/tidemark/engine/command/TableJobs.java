@@ -146,13 +146,25 @@ public final class TableJobs {
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
-        cleanup.sweep(cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort)));
-        if (effort != Effort.BACKGROUND) {
+        Cleanup.Doomed doomed = cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
+        if (effort == Effort.BACKGROUND) {
+            sweepBehindACheckpoint(doomed);
+        } else {
+            // The store may be full, and a checkpoint would take the room of the reserve.
+            cleanup.sweep(doomed);
             cleanRounds.run(checkpoints::replaceLog);
         }
         if (effort == Effort.PURGE) {
             cleanup.eraseLeftovers(effort);
         }
+    }
+
+    /** A log that loses a slot is cut back, and the state before that slot needs its objects. A full store must still be swept. */
+    private void sweepBehindACheckpoint(Cleanup.Doomed doomed) {
+        if (!doomed.locations().isEmpty()) {
+            term.lifetime().attempt("Checkpointing table " + term.state().name(), () -> checkpoints.cover(doomed.instant()));
+        }
+        cleanup.sweep(doomed);
     }
 
     /** What erasure needs beyond a round of cleanup. It is due once in each term, however short. */
@@ -239,14 +251,14 @@ public final class TableJobs {
     private void sweepInherited(TableState first) {
         Lifetime lifetime = term.lifetime();
         Duration pause = cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR);
-        Runnable sweep = () -> cleanup.sweep(cleanup.markAsOf(first));
+        Runnable sweep = () -> sweepBehindACheckpoint(cleanup.markAsOf(first));
         while (lifetime.pause(pause) && !lifetime.attempt("Cleaning table " + first.name(), sweep)) {
             pause = cleanInterval();
         }
         if (lifetime.alive()) {
             lifetime.attempt("Erasing in table " + first.name(), () -> {
                 eraseIfDue();
-                cleanup.sweep(cleanup.markOverdue());
+                sweepBehindACheckpoint(cleanup.markOverdue());
             });
         }
     }
