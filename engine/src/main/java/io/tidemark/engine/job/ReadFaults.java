@@ -47,6 +47,7 @@ public final class ReadFaults {
         }
     }
 
+    private static final String WORKER_DENIED = "The store refuses worker ";
     private static final Duration PAUSE = Duration.ofSeconds(2);
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
     private static final int LEAST_LOOKS = 3;
@@ -78,6 +79,15 @@ public final class ReadFaults {
         return error instanceof DeniedException
                 || error.getCause() instanceof DeniedException
                 || error.code() == ErrorCode.INVALID;
+    }
+
+    /** How a worker reports that one of the cluster's own stores has denied it something. */
+    public static TidemarkException denialTo(String worker, DeniedException denial) {
+        return ErrorCode.INVALID.error(WORKER_DENIED + worker + ". " + denial.getMessage(), denial);
+    }
+
+    public static boolean isDenialToAWorker(TidemarkException failure) {
+        return failure.getMessage().contains(WORKER_DENIED);
     }
 
     /** Only its text can name the object, since nodes of release 0.3.0 take any failure with a location for damage. */

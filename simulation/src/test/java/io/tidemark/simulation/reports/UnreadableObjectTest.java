@@ -175,6 +175,22 @@ class UnreadableObjectTest {
     }
 
     @Test
+    void aBuildOutlastsABriefDenialOfTheClustersOwnStoreToItsWorkers() {
+        withImports(story -> {
+            story.cluster
+                    .faults()
+                    .refuse(
+                            Story.workerStores(".run"),
+                            call -> new DeniedException("Cannot write " + call.subject(), new IOException()),
+                            Duration.ofSeconds(45));
+
+            story.build(Layout.SORTED, "tag");
+
+            assertThat(story.equalTo("tag", "a")).containsExactly(1);
+        });
+    }
+
+    @Test
     void aBuildOutlastsTheThrottlingOfOneFile() {
         withImports(story -> {
             String file = firstFile(story);

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.JobCosts;
@@ -116,7 +117,7 @@ final class ServerLink {
             Task<?> task = decode(assignment);
             return JobCosts.of(task.getClass().getSimpleName(), () -> task.run(lanes.contextOf(assignment.lane())));
         } catch (DeniedException e) {
-            throw ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e);
+            throw ReadFaults.denialTo(worker, e);
         }
     }
 
