@@ -145,7 +145,12 @@ public final class StagedTables {
     private void giveUp(String id) {
         TableLog log = new TableLog(store, id);
         if (!log.started()) {
-            if (!hasFiles(id) || hasTraces(id)) {
+            if (hasTraces(id)) {
+                return;
+            }
+            if (!hasFiles(id)) {
+                // A client that aborts deletes its files itself.
+                eraseOldVersions(id);
                 return;
             }
             log.create(
@@ -156,7 +161,16 @@ public final class StagedTables {
         if (wasGivenUp(timeline)) {
             LOG.info("Deleting {}, the files of a creation that was never committed", new TablePaths(id).incoming());
             new DroppedTableObjects(store, timeline).delete();
+            eraseOldVersions(id);
         }
+    }
+
+    /** At once, since no row of theirs was ever acknowledged, and no table's cleanup will come by. */
+    private void eraseOldVersions(String id) {
+        store.eraseOldVersions(new TablePaths(id).incoming(), Long.MAX_VALUE, _ -> false).stream()
+                .findFirst()
+                .ifPresent(old ->
+                        LOG.warn("Rows of a creation that was never committed stay in {}: {}", old.location(), old.why()));
     }
 
     private static boolean wasGivenUp(Timeline timeline) {

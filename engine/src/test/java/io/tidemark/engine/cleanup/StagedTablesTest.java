@@ -1,5 +1,11 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.OldVersion;
+import io.tidemark.store.ObjectStore;
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Scheduler;
@@ -28,7 +34,20 @@ class StagedTablesTest {
     private static final String FILE =
             new TablePaths(ID).incoming() + "data/00000-0-3f2b8c1e-5d4a-4b6f-9e7d-1a2b3c4d5e6f.parquet";
 
-    private final MemoryStore store = new MemoryStore();
+    private final Set<String> oldVersions = ConcurrentHashMap.newKeySet();
+    private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
+        @Override
+        public void delete(List<String> locations) {
+            oldVersions.addAll(locations);
+            inner.delete(locations);
+        }
+
+        @Override
+        public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+            oldVersions.removeIf(old -> old.startsWith(folder) && !spared.test(old) && deletedByMillis >= real.nowMillis());
+            return List.of();
+        }
+    };
     private final SystemScheduler real = new SystemScheduler();
     private Duration passed = Duration.ZERO;
     private final Scheduler scheduler = new Scheduler() {
@@ -108,6 +127,19 @@ class StagedTablesTest {
         passHours(50);
 
         assertThat(store.list("incoming/", 3)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVersionedBucketKeepsNoneOfTheirFiles(boolean deletedByTheClient) {
+        store.put(FILE, new byte[1]);
+        new StagedTables(store, scheduler).add(ID, "copy");
+        store.delete(deletedByTheClient ? List.of(FILE) : List.of());
+
+        passHours(25);
+
+        assertThat(store.stat(FILE)).isEmpty();
+        assertThat(oldVersions).doesNotContain(FILE);
     }
 
     @Test
