@@ -1,5 +1,7 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.engine.task.Task;
+import java.util.Optional;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
@@ -49,13 +51,18 @@ record Examiner(Term term) {
 
     /** Whether the workers find the committed bytes in a file that this server cannot see. */
     boolean workersRead(DataFile file) {
+        return onAWorker(new ExamineFiles(List.of(file), List.of()))
+                .filter(findings -> findings.byFile().getFirst().likeness() == Examination.Likeness.SAME)
+                .isPresent();
+    }
+
+    /** Empty if every worker meets damage or a denial. */
+    <R> Optional<R> onAWorker(Task<R> read) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Effort.REQUESTED.patience())) {
-            ExamineFiles.Findings findings =
-                    job.await(job.run(new ExamineFiles(List.of(file), List.of()), new TaskGroup(Lane.UPKEEP)));
-            return findings.byFile().getFirst().likeness() == Examination.Likeness.SAME;
+            return Optional.of(job.await(job.run(read, new TaskGroup(Lane.UPKEEP))));
         } catch (TidemarkException e) {
             if (e instanceof DamagedObjectException || (ReadFaults.isOne(e) && ReadFaults.isDenial(e))) {
-                return false;
+                return Optional.empty();
             }
             throw e;
         }

@@ -25,12 +25,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Takes objects that cannot be read out of a table. That is final, so a data file takes this server's word and the workers'.
+ * Takes objects that cannot be read out of a table. That is final, so it takes this server's word and the workers'.
  *
  * @param vouched the owner knows that a denial of a whole store is for good
  */
 public record GiveUp(Term term, boolean vouched) {
     private static final int PARALLEL_FILES = 4;
+
+    private static final String ONLY_THE_SERVER_FAILS =
+            "a worker can read it, though the server cannot. Check the server's permissions and mounts.";
 
     /** Earlier workers remember for good where a key's dead rows lie, and settle no later delete there. */
     private static final int LEVEL_OF_REVIVALS = 3;
@@ -38,7 +41,7 @@ public record GiveUp(Term term, boolean vouched) {
     /** It refuses all if one of them can be read, or may be again soon. */
     public void of(List<String> names) {
         TableState state = term.confirmedState();
-        Map<String, Runnable> ofDeletes = new LivenessObjects(term, state).reads();
+        Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
         Set<String> locations = locationsOf(names, state, ofDeletes.keySet());
         ofDeletes.keySet().retainAll(locations);
         if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
@@ -54,7 +57,12 @@ public record GiveUp(Term term, boolean vouched) {
                 .map(
                         List.copyOf(ofDeletes.entrySet()),
                         PARALLEL_FILES,
-                        read -> lastingDamage(state, read.getKey(), locations, read.getValue()));
+                        read -> lastingDamage(state, read.getKey(), locations, () -> read.getValue().run(term.node())));
+        ofDeletes.forEach((location, read) -> {
+            if (new Examiner(term).onAWorker(read).isPresent()) {
+                throw refusal(location, ONLY_THE_SERVER_FAILS);
+            }
+        });
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
         new EarlyExpiry(term).withdraw(files, Map.of());
         if (!ofDeletes.isEmpty()) {
@@ -121,7 +129,7 @@ public record GiveUp(Term term, boolean vouched) {
         if (readable.contains(true)) {
             throw refusal(
                     unseen.get(readable.indexOf(true)).source().location(),
-                    "a worker can read it, though the server cannot. Check the server's permissions and mounts.");
+ONLY_THE_SERVER_FAILS);
         }
     }
 

@@ -1,10 +1,11 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.engine.job.Term;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
-import io.tidemark.format.vector.AddressRanges;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.TableState;
@@ -12,42 +13,49 @@ import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The objects that say which of a table's rows are dead: the tail's key sets, the delete log's shards, and vectors. */
-record LivenessObjects(Term term, TableState state) {
-    private static final int DELETES_AT_A_TIME = 1 << 18;
+record LivenessObjects(TableState state) {
+    private static final int PARALLEL_OBJECTS = 8;
 
-    /** For each object, a read of all that the table needs of it, past every cache. */
-    Map<String, Runnable> reads() {
-        Readers readers = Readers.of(term.node()).afresh();
-        Map<String, List<Runnable>> steps = new TreeMap<>();
-        BiConsumer<Slice, Runnable> add = (slice, read) ->
-                steps.computeIfAbsent(slice.location(), _ -> new ArrayList<>()).add(read);
+    /** By location. */
+    Map<String, ReadLiveness> reads() {
+        Map<String, ReadLiveness> reads = new TreeMap<>();
+        Function<Slice, ReadLiveness> of = slice -> reads.computeIfAbsent(
+                slice.location(), _ -> new ReadLiveness(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
         for (PartKeys part : parts()) {
-            add.accept(part.keys().slice(), () -> read(readers, part.keys()));
+            of.apply(part.keys().slice()).keySets().add(part.keys());
         }
         for (DeleteLogShard shard : state.tail().log().shards()) {
-            add.accept(
-                    shard.slice(),
-                    () -> readers.deletes()
-                            .inStretches(
-                                    List.of(shard),
-                                    AddressRanges.of(shard.first(), shard.last() + 1),
-                                    DELETES_AT_A_TIME)
-                            .forEach(stretch -> {
-                                var _ = stretch.get();
-                            }));
+            of.apply(shard.slice()).shards().add(shard);
         }
         state.retainedFiles()
                 .flatMap(file -> Stream.ofNullable(file.vector()))
-                .forEach(vector ->
-                        add.accept(vector.slice(), () -> readers.vectors().read(vector.slice())));
-        Map<String, Runnable> reads = new TreeMap<>();
-        steps.forEach((location, all) -> reads.put(location, () -> all.forEach(Runnable::run)));
+                .forEach(vector -> of.apply(vector.slice()).vectors().add(vector.slice()));
         return reads;
+    }
+
+    /** Reads them all on this node. */
+    List<DamagedObjectException> damaged(NodeContext node, ReadFaults faults) {
+        return node
+                .scheduler()
+                .map(
+                        List.copyOf(reads().entrySet()),
+                        PARALLEL_OBJECTS,
+                        read -> faults.damageIn(
+                                state,
+                                read.getKey(),
+                                Set.of(read.getKey()),
+                                ReadFaults.Patience.OF_UPKEEP,
+                                () -> read.getValue().run(node)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     List<PartKeys> parts() {

@@ -24,25 +24,11 @@ import org.slf4j.LoggerFactory;
 /** Finds lost {@link LivenessObjects}, and makes them again where that is exact. */
 public record LivenessRepair(Term term) {
     private static final Logger LOG = LoggerFactory.getLogger(LivenessRepair.class);
-    private static final int PARALLEL_OBJECTS = 8;
 
     /** Returns the damage that is left. */
     public List<DamagedObjectException> mend() {
         TableState state = term.confirmedState();
-        List<DamagedObjectException> damaged = term
-                .scheduler()
-                .map(
-                        List.copyOf(new LivenessObjects(term, state).reads().entrySet()),
-                        PARALLEL_OBJECTS,
-                        read -> term.readFaults()
-                                .damageIn(
-                                        state,
-                                        read.getKey(),
-                                        Set.of(read.getKey()),
-                                        ReadFaults.Patience.OF_UPKEEP,
-                                        read.getValue()))
-                .stream()
-                .flatMap(Optional::stream)
+        List<DamagedObjectException> damaged = new LivenessObjects(state).damaged(term.node(), term.readFaults()).stream()
                 .filter(damage -> !new LostKeys(term).remake(damage.location()))
                 .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
@@ -106,7 +92,7 @@ public record LivenessRepair(Term term) {
     /** Cleanup may have taken an object rightly meanwhile. */
     private Set<String> stillNeeded(Stream<String> locations) {
         Set<String> needed =
-                new LivenessObjects(term, term.confirmedState()).reads().keySet();
+                new LivenessObjects(term.confirmedState()).reads().keySet();
         return locations.filter(needed::contains).collect(Collectors.toCollection(TreeSet::new));
     }
 }

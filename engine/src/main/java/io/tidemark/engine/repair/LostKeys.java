@@ -34,7 +34,7 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
     /** A store that has lost one may have lost thousands. */
     @Override
     public void remakeMissing() {
-        List<String> locations = new LivenessObjects(term, term.state())
+        List<String> locations = new LivenessObjects(term.state())
                 .parts().stream().map(part -> part.keys().slice().location()).toList();
         term.scheduler()
                 .map(
@@ -47,7 +47,7 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
     @Override
     public boolean remake(String location) {
         TableState state = term.confirmedState();
-        List<PartKeys> parts = new LivenessObjects(term, state)
+        List<PartKeys> parts = new LivenessObjects(state)
                 .parts().stream()
                         .filter(part -> part.keys().slice().location().equals(location))
                         .toList();
@@ -81,7 +81,7 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
 
     /** The files whose rows have their keys in this object. */
     Stream<DataFile> filesOf(TableState state, String location) {
-        return new LivenessObjects(term, state)
+        return new LivenessObjects(state)
                 .parts().stream()
                         .filter(part -> part.keys().slice().location().equals(location))
                         .flatMap(part -> state.files().addedAt(part.instant()).stream()

@@ -1,5 +1,6 @@
 package io.tidemark.engine.task;
 
+import io.tidemark.engine.repair.ReadLiveness;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.NodeContext;
@@ -49,6 +50,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(FindSuperseded.class),
+    @JsonSubTypes.Type(ReadLiveness.class),
     @JsonSubTypes.Type(SumFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(ListUnnamed.class),

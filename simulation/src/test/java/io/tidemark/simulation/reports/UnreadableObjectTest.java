@@ -1,5 +1,8 @@
 package io.tidemark.simulation.reports;
 
+import io.tidemark.engine.command.Compact;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -237,6 +240,34 @@ class UnreadableObjectTest {
             story.client.process().sleep(Duration.ofMinutes(3));
 
             assertThat(story.state().retains(0)).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVectorThatTheServerIsDeniedIsGivenUpOnlyIfTheWorkersAreToo(boolean workersToo) {
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS.with(Map.of("file_rows", "1")), story -> {
+            importFiles(
+                    story,
+                    story.client.writeFile(
+                            Story.TAGGED,
+                            IntStream.range(1, 100).mapToObj(id -> row(id, "a")).toList()));
+            story.write(row(1, "again"));
+            story.client.execute(new Compact(false));
+            String vector = story.state().file(0).vector().slice().location();
+            story.cluster.oracle().allowRetention(0);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            reads(vector::equals).and(call -> workersToo || !call.from().startsWith("worker")),
+                            _ -> new DeniedException("Cannot read " + vector + ": Access Denied", new IOException()),
+                            Duration.ofMinutes(5));
+
+            story.meanwhile(client -> client.execute(giveUp(vector)));
+            story.client.process().sleep(Duration.ofMinutes(6));
+
+            assertThat(story.state().file(0).vector().slice().location().equals(vector))
+                    .isEqualTo(!workersToo);
         });
     }
 
