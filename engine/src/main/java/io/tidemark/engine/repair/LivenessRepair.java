@@ -1,5 +1,7 @@
 package io.tidemark.engine.repair;
 
+import java.util.function.Supplier;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.ReadFaults;
@@ -46,6 +48,21 @@ public record LivenessRepair(Term term) {
         return damaged.stream()
                 .filter(damage -> left.contains(damage.location()))
                 .toList();
+    }
+
+    /** For a server whose sequencer may be of release 0.3.0 or earlier. Such a one repairs only data files, and reports no more. */
+    public static void requireNoneOverlooked(NodeContext node, Supplier<TableState> fresh) {
+        List<DamagedObjectException> damaged = new LivenessObjects(fresh.get()).damaged(node, new ReadFaults(node));
+        Set<String> needed = new LivenessObjects(fresh.get()).reads().keySet();
+        List<String> problems = damaged.stream()
+                .filter(damage -> needed.contains(damage.location()))
+                .map(DamagedObjectException::getMessage)
+                .toList();
+        if (!problems.isEmpty()) {
+            throw UnreadableFiles.report(
+                    problems,
+                    "Each such object tells which rows are dead. Restore it, or upgrade every node and repair again.");
+        }
     }
 
     public static void requireNone(List<DamagedObjectException> left) {

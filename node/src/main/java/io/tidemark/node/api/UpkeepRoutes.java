@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.engine.repair.LivenessRepair;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 record UpkeepRoutes(NodeContext context, Server server) {
     private static final long DEFAULT_LISTED = 1000;
     private static final long MOST_LISTED = 500_000;
+    private static final int LEVEL_OF_FULL_REPAIRS = 3;
 
     List<Route> routes() {
         return List.of(
@@ -68,6 +70,9 @@ record UpkeepRoutes(NodeContext context, Server server) {
                 request.optionalTexts("give_up").orElse(List.of()), request.flag("trust"), request.flag("digest")));
         TableState before = target.table();
         TableState after = state(exchange);
+        if (after.header().level() < LEVEL_OF_FULL_REPAIRS && !server.sequences(after.name())) {
+            LivenessRepair.requireNoneOverlooked(context, () -> state(exchange));
+        }
         Map<String, DataFile> earlier = before.filesAt(before.instant())
                 .collect(Collectors.toMap(file -> file.source().location(), file -> file, (first, _) -> first));
         int accepted = 0;
