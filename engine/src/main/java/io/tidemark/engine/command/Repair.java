@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import java.util.stream.Collectors;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
@@ -27,7 +28,7 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
             }
             List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
-            repair.accept(trust, digest, leader.jobs()::whileFolded);
+            repair.accept(trust, digest, left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()), leader.jobs()::whileFolded);
             LivenessRepair.requireNone(left);
         } finally {
             leader.jobs().afterRepair();

@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Signal;
 import io.tidemark.core.TidemarkException;
@@ -105,7 +106,12 @@ public final class Job implements AutoCloseable {
             return done.get(task.resultType());
         });
         CompletableFuture<R> explained = term.lostFiles().explained(withDamageNamed(outcome), term.scheduler());
-        explained.whenComplete((_, _) -> result.cancel(false));
+        explained.whenComplete((_, failure) -> {
+            if (failure != null && failure.getCause() instanceof DamagedObjectException damage) {
+                term.lostFiles().noteSuspect(damage.location());
+            }
+            result.cancel(false);
+        });
         return explained;
     }
 

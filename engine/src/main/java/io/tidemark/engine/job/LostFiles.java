@@ -1,5 +1,7 @@
 package io.tidemark.engine.job;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -9,10 +11,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Lets a followed table explain why a task could not read a file, before the task's job takes that for damage. */
+/** What a term knows of lost files. A followed table may explain why a task could not read one, before its job takes that for damage. */
 public final class LostFiles {
     private volatile @Nullable Consumer<String> explainer;
     private final AtomicLong revivals = new AtomicLong();
+    private final Set<String> suspects = ConcurrentHashMap.newKeySet();
+
+    /** Somebody has failed to read this object, so a repair looks at it even if its size and ETag are as they were. */
+    public void noteSuspect(String location) {
+        suspects.add(location);
+    }
+
+    /** The caller takes out those that it has cleared. */
+    public Set<String> suspects() {
+        return suspects;
+    }
 
     /** Dead rows may come back, since the record of their deletes has been given up. */
     public void noteRevival() {

@@ -46,7 +46,7 @@ public final class Recovery {
         source.noteFailedRead(failure);
     }
 
-    /** Asks for the index entries and the keys that the object held to be made again. */
+    /** Asks for the index entries and the keys that the object held to be made again, and tells the next repair of a data file. */
     public void reportRuns(TableState state, String location) {
         try {
             for (Harmed run : runsIn(state, location)) {
@@ -54,7 +54,7 @@ public final class Recovery {
                     source.reportDamagedRun(run.index().id(), location);
                 }
             }
-            if (holdsKeysIn(state, location) && !state.header().dropped()) {
+            if ((holdsKeysIn(state, location) || isDataFile(state, location)) && !state.header().dropped()) {
                 source.reportDamagedRun(TableSource.NO_INDEX, location);
             }
         } catch (TidemarkException e) {
@@ -72,6 +72,10 @@ public final class Recovery {
                 || state.tail().log().shards().stream()
                         .anyMatch(shard -> shard.slice().location().equals(location))
                 || holdsKeysIn(state, location);
+    }
+
+    private static boolean isDataFile(TableState state, String location) {
+        return state.retainedFiles().anyMatch(file -> file.source().location().equals(location));
     }
 
     private static boolean holdsKeysIn(TableState state, String location) {

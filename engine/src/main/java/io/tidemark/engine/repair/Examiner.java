@@ -1,5 +1,6 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.task.Task;
 import java.util.Optional;
 import io.tidemark.core.DamagedObjectException;
@@ -35,7 +36,12 @@ record Examiner(Term term) {
     /** Each batch has its own pin and record, so a long repair keeps its progress and does not hold up cleanup. */
     private static final int FILES_PER_BATCH = 1000;
 
-    record Finding(DataFile file, Examination examined) {
+    /** @param tooLarge no worker has room for it, which says nothing against its bytes */
+    record Finding(DataFile file, Examination examined, boolean tooLarge) {
+        Finding(DataFile file, Examination examined) {
+            this(file, examined, false);
+        }
+
         boolean missingFromAFolder() {
             return Locations.isFileUri(file.source().location())
                     && examined.problem().equals(MissingObjectException.PROBLEM);
@@ -86,7 +92,7 @@ record Examiner(Term term) {
                         .filter(file -> file.source().location().equals(location))
                         .toList();
                 blamed.forEach(file -> findings.add(
-                        new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem))));
+                        new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem), e.code() == ErrorCode.TOO_LARGE)));
                 left.removeAll(blamed);
             }
         }

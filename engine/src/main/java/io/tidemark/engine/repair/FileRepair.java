@@ -1,5 +1,8 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.timeline.state.VectorRef;
+import java.util.stream.Stream;
+import java.util.Set;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -27,8 +30,9 @@ public record FileRepair(Term term) {
      * are left.
      *
      * @param whileSettled runs its second argument while the vectors of the files with these ids have all their deletes
+     * @param lostDeletes damaged objects, without which a file's live rows cannot be read
      */
-    public void accept(boolean trusted, boolean digestAll, BiConsumer<List<Long>, Runnable> whileSettled) {
+    public void accept(boolean trusted, boolean digestAll, Set<String> lostDeletes, BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
         Map<String, ObjectInfo> present = new FileIdentity(
                         term.node().store(), term.scheduler(), term.node().cache())
@@ -50,8 +54,15 @@ public record FileRepair(Term term) {
         if (digestAll) {
             new Summing(term).sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
         }
+        Set<DataFile> examined = Set.copyOf(doubtful);
+        List<Examiner.Finding> rotten = new Scrub(term)
+                .rottenAmong(files.stream()
+                        .filter(file -> !examined.contains(file)
+                                && !(file.vector() instanceof VectorRef vector
+                                        && lostDeletes.contains(vector.slice().location())))
+                        .toList());
         TableState after = term.confirmedState();
-        report(left.stream()
+        report(Stream.concat(left.stream(), rotten.stream())
                 .filter(finding -> after.retains(finding.file().id()))
                 .toList());
         new EarlyExpiry(term).requireSoundFirstOutput();

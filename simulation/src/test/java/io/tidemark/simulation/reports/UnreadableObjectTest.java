@@ -58,6 +58,26 @@ class UnreadableObjectTest {
     }
 
     @Test
+    void aPlainRepairNamesARottenFileButNotOneThatIsTooLarge() {
+        withImports(story -> {
+            String file = firstFile(story);
+            Runnable repair = () -> story.client.execute(new Repair(List.of(), false, false));
+            story.cluster
+                    .faults()
+                    .refuse(
+                            reads(file::equals),
+                            _ -> ErrorCode.TOO_LARGE.error("Cannot hold the decoded pages of " + file + ": no room"),
+                            Duration.ofMinutes(2));
+            repair.run();
+            story.client.process().sleep(Duration.ofMinutes(2));
+
+            breakReads(story, file::equals, FOR_GOOD);
+
+            assertThatThrownBy(() -> insist(story, repair)).hasMessageContainingAll(file, "--give-up");
+        });
+    }
+
+    @Test
     void upkeepPassesOverAFileThatIsTooLargeForTheHeap() {
         withImports(story -> {
             String large = firstFile(story);
