@@ -1,5 +1,7 @@
 package io.tidemark.engine.repair;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.tidemark.engine.compaction.CompactionPlan;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
@@ -18,6 +20,7 @@ public final class Digests {
     private static final double BYTES_PER_ROUND = 256 << 20;
 
     private static final int FILES_PER_ROUND = 256;
+    private static final int SUMS_LOOKED_AT_PER_ROUND = 8;
 
     private final Term term;
     private final Set<Long> changed = new HashSet<>();
@@ -40,6 +43,23 @@ public final class Digests {
                 .forEach(finding -> changed.add(finding.file().id()));
         changed.addAll(new Summing(term).sum(roundOf(Summing.due(term.state()).stream()), Effort.BACKGROUND));
         lastRound = state.instant();
+        replaceLostSums();
+    }
+
+    /** A file that has changed gets none, and is not read again in this term. */
+    private void replaceLostSums() {
+        List<DataFile> sample = new ArrayList<>(Summing.withStoredSums(term.state()));
+        sample.removeIf(file -> changed.contains(file.id()));
+        Collections.shuffle(sample, term.scheduler().random());
+        Summing summing = new Summing(term);
+        List<DataFile> lost =
+                roundOf(summing.withLostSums(sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList()).stream());
+        summing.sum(lost, Effort.BACKGROUND);
+        List<DataFile> now = lost.stream()
+                .flatMap(file -> Stream.ofNullable(term.state().file(file.id())))
+                .filter(file -> file.source().storedSums() != null)
+                .toList();
+        summing.withLostSums(now).forEach(file -> changed.add(file.id()));
     }
 
     private List<DataFile> roundOf(Stream<DataFile> files) {

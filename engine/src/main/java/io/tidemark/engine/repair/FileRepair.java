@@ -51,8 +51,10 @@ public record FileRepair(Term term) {
         if (!unproven.isEmpty()) {
             whileSettled.accept(unproven, () -> indexAfresh(left));
         }
+        Summing summing = new Summing(term);
+        summing.sum(summing.withLostSums(Summing.withStoredSums(term.confirmedState())), Effort.REQUESTED);
         if (digestAll) {
-            new Summing(term).sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
+            summing.sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
         }
         Set<DataFile> examined = Set.copyOf(doubtful);
         List<Examiner.Finding> rotten = new Scrub(term)

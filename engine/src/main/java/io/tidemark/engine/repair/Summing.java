@@ -1,5 +1,9 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.engine.job.ReadFaults;
+import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
@@ -19,6 +23,7 @@ import java.util.TreeMap;
 /** Has workers take the block sums of large files, so that a read of a few rows can be held to a file's digest. */
 record Summing(Term term) {
     private static final int FILES_PER_BATCH = 256;
+    private static final int PARALLEL_LOOKS = 16;
 
     static List<DataFile> due(TableState state) {
         return state.header().level() < FilesSummed.FEATURE_LEVEL
@@ -26,6 +31,34 @@ record Summing(Term term) {
                 : state.filesAt(state.instant())
                         .filter(file -> lacksSums(file.source()))
                         .toList();
+    }
+
+    /** Those whose stored sums are lost, so that each node reads all of the file for its first row. */
+    List<DataFile> withLostSums(List<DataFile> files) {
+        return term
+                .scheduler()
+                .map(files, PARALLEL_LOOKS, file -> Optional.of(file).filter(_ -> hasLostSums(file.source())))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    static List<DataFile> withStoredSums(TableState state) {
+        return state.filesAt(state.instant())
+                .filter(file -> file.source().storedSums() != null)
+                .toList();
+    }
+
+    private boolean hasLostSums(ParquetSource file) {
+        String location = Objects.requireNonNull(file.storedSums());
+        return term.readFaults()
+                .damageIn(
+                        term.state(),
+                        location,
+                        Set.of(location),
+                        ReadFaults.Patience.OF_UPKEEP,
+                        () -> BlockSums.decode(term.node().store().get(location), location, file))
+                .isPresent();
     }
 
     /** Returns the ids of the files that could not be read. */

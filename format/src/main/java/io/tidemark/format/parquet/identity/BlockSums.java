@@ -54,7 +54,7 @@ public final class BlockSums {
         return Optional.of(taken).filter(sums -> ContentDigest.finish(digest).equals(file.digest()));
     }
 
-    static BlockSums decode(byte[] sealed, String location, ParquetSource file) {
+    public static BlockSums decode(byte[] sealed, String location, ParquetSource file) {
         BlockSums stored = new BlockSums(file);
         ByteBuffer body = ENVELOPE.open(sealed, location);
         byte[] digest = stored.digestBytes();
