@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  *
  * A veiled location is the folder above a path's values, and a digest of the whole path.
  */
-record ReleasedFiles(NodeContext node, TablePaths paths) {
+public record ReleasedFiles(NodeContext node, TablePaths paths) {
     private static final Envelope FORMAT = new Envelope("TMRF", 1);
     /** A path from its first folder that is named for a value. */
     private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);
@@ -75,6 +75,16 @@ record ReleasedFiles(NodeContext node, TablePaths paths) {
                             ? unveil(file, lakes).stream()
                             : Stream.of(file).filter(_ -> present.contains(file.location())));
         });
+    }
+
+    /** Those whose paths have been veiled are among them only if they exist again. */
+    public Stream<String> locations() {
+        Map<String, Map<String, String>> lakes = new HashMap<>();
+        return lists().stream()
+                .flatMap(this::readOrItsSuccessor)
+                .flatMap(List::stream)
+                .flatMap(file -> isVeiled(file) ? unveil(file, lakes).stream() : Stream.of(file))
+                .map(Released::location);
     }
 
     /** How many files all lists have, whether they exist or not. */

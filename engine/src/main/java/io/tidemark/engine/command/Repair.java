@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.receipts.LostReceipts;
 import java.util.stream.Collectors;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.repair.FileRepair;
@@ -30,6 +31,7 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
             List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
             repair.accept(trust, digest, left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()), leader.jobs()::whileFolded);
             LivenessRepair.requireNone(left);
+            new LostReceipts(leader.term()).requireNone();
         } finally {
             leader.jobs().afterRepair();
         }

@@ -1,5 +1,8 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.engine.cleanup.ReleasedFiles;
+import io.tidemark.engine.receipts.LostReceipts;
+import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
@@ -42,7 +45,9 @@ public record GiveUp(Term term, boolean vouched) {
     public void of(List<String> names) {
         TableState state = term.confirmedState();
         Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
-        Set<String> locations = locationsOf(names, state, ofDeletes.keySet());
+        List<ReceiptRun> archive = state.ledger().runs();
+        Set<String> locations = locationsOf(
+                names, state, Stream.concat(ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
         ofDeletes.keySet().retainAll(locations);
         if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
             throw refusal(
@@ -63,7 +68,13 @@ public record GiveUp(Term term, boolean vouched) {
                 throw refusal(location, ONLY_THE_SERVER_FAILS);
             }
         });
+        LostReceipts receipts = new LostReceipts(term);
+        List<ReceiptRun> lostRuns = archive.stream().filter(run -> locations.contains(run.location())).toList();
+        for (ReceiptRun run : lostRuns) {
+            lastingDamage(state, run.location(), locations, () -> receipts.read(run));
+        }
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
+        lostRuns.forEach(run -> receipts.giveUp(run, now -> new ReleasedFiles(term.node(), now.paths()).locations()));
         new EarlyExpiry(term).withdraw(files, Map.of());
         if (!ofDeletes.isEmpty()) {
             new LivenessRepair(term).giveUp(ofDeletes.keySet());
@@ -87,9 +98,9 @@ public record GiveUp(Term term, boolean vouched) {
         return kept.isPresent();
     }
 
-    private Set<String> locationsOf(List<String> names, TableState state, Set<String> others) {
+    private Set<String> locationsOf(List<String> names, TableState state, Stream<String> others) {
         Map<String, List<String>> byUri = Stream.concat(
-                        state.retainedFiles().map(file -> file.source().location()), others.stream())
+                        state.retainedFiles().map(file -> file.source().location()), others)
                 .collect(Collectors.groupingBy(this::uriOf));
         Set<String> locations = new TreeSet<>();
         for (String name : names) {

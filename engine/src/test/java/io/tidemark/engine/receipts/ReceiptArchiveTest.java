@@ -1,5 +1,6 @@
 package io.tidemark.engine.receipts;
 
+import io.tidemark.engine.command.Repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -150,6 +151,25 @@ class ReceiptArchiveTest {
         archive(1);
         assertThat(table().ledger().takenIn().buckets()).isEmpty();
         assertThat(table().ledger().runs()).hasSizeLessThan(5);
+    }
+
+    @Test
+    void aLostRunIsNamedAndCanBeGivenUpAndTheTablesFilesStillCommitOnce() {
+        commit("first", FILE);
+        useUp(List.of());
+        archive(1);
+        String lost = table().ledger().runs().getFirst().location();
+        Repair giveUp = new Repair(List.of(lost), false, false);
+        assertThatThrownBy(() -> server.execute("t", giveUp)).hasMessageContaining("it can be read");
+        store.delete(List.of(lost));
+
+        assertThatThrownBy(() -> server.execute("t", new Repair(List.of(), false, false)))
+                .hasMessageContainingAll(lost, "--give-up");
+        server.execute("t", giveUp);
+
+        assertThatThrownBy(() -> commit("again", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        commit("new", NEW_FILE);
+        assertThat(table().files().live().files()).isEqualTo(2);
     }
 
     private static List<String> names(String prefix, int count) {

@@ -1,0 +1,72 @@
+package io.tidemark.engine.receipts;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.ReadFaults;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.ReceiptKey;
+import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Finds runs of receipts that cannot be read, and replaces those that are given up. */
+public record LostReceipts(Term term) {
+    public void read(ReceiptRun run) {
+        new RunOfReceipts(term.node(), run).requireWhole();
+    }
+
+    public void requireNone() {
+        TableState state = term.confirmedState();
+        List<String> problems = state.ledger().runs().stream()
+                .flatMap(run -> term
+                        .readFaults()
+                        .damageIn(
+                                state,
+                                run.location(),
+                                Set.of(run.location()),
+                                ReadFaults.Patience.OF_UPKEEP,
+                                () -> read(run))
+                        .filter(_ -> term.confirmedState().ledger().runs().contains(run))
+                        .stream())
+                .map(DamagedObjectException::getMessage)
+                .toList();
+        if (!problems.isEmpty()) {
+            throw UnreadableFiles.report(
+                    problems,
+                    "Each such object tells which files were committed long ago, and new files are refused without it."
+                            + " Restore it, or give it up with `--give-up OBJECT`. A file that compaction has replaced"
+                            + " may then be IMPORTED A SECOND TIME.");
+        }
+    }
+
+    /**
+     * The new run has every file that is still known to have been committed.
+     *
+     * @param replacedFiles those that a state no longer names
+     */
+    public void giveUp(ReceiptRun lost, Function<TableState, Stream<String>> replacedFiles) {
+        try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Duration.ZERO)) {
+            TableState state = job.snapshot();
+            Stream<String> kept = state.files().byId().values().stream()
+                    .filter(file -> file.source().outsideStore())
+                    .map(file -> file.source().location());
+            // No run may be empty, and nothing can be committed under the lost one's name.
+            Stream<ReceiptKey> keys = Stream.of(kept, replacedFiles.apply(state), Stream.of(lost.location()))
+                    .flatMap(Function.identity())
+                    .map(ReceiptKey::of)
+                    .sorted(ReceiptKey.ORDER)
+                    .distinct();
+            RunOfReceipts written = RunOfReceipts.write(
+                    term.node(), job.output().names(term.node(), "receipts").get(), keys, lost.before());
+            written.requireWhole();
+            job.await(job.record(new ReceiptsArchived(job.pin(), List.of(), List.of(lost), written.run())));
+        }
+    }
+}
