@@ -138,6 +138,19 @@ class DamageTest {
         }
     }
 
+    @Test
+    void theLookupThatMeetsASmallDamagedRunIsAnsweredFromTheData(@TempDir Path dir) throws IOException {
+        try (TestCluster cluster = copy(dir)) {
+            for (Path run : cluster.objects("tables/.*/work/.*\\.run")) {
+                Harm.MISSING.apply(run, run);
+            }
+            Api table = cluster.start("server").table("t");
+            for (int i : List.of(1, 2)) {
+                assertThat(sorted(QUESTIONS.get(i).apply(table))).isEqualTo(rightAnswers.get(i));
+            }
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void aHarmedImportFailsABuildAndIsNeverReadAsEmpty(Harm harm, @TempDir Path dir) throws IOException {

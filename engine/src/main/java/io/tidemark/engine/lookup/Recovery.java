@@ -29,6 +29,14 @@ public final class Recovery {
                 || holdsRowsIn(fresh, location)
                 || !runsIn(fresh, location).isEmpty()) {
             reportRuns(fresh, location);
+            if (!runsIn(fresh, location).isEmpty() && !holdsRowsIn(fresh, location)) {
+                // A small run has been discarded by now, and its files are debt, which the reader scans.
+                TableState later = source.fresh();
+                if (runsIn(later, location).isEmpty()) {
+                    later.checkReadable(instant);
+                    return later;
+                }
+            }
             throw runsIn(fresh, location).stream()
                     .filter(Harmed::reported)
                     .findFirst()
