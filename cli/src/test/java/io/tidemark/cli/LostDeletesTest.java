@@ -211,7 +211,8 @@ class LostDeletesTest {
         site.shell.ok("delete t --key 1");
         site.shell.ok("compact t");
         Path vector = Site.eventually().ignoreExceptions().until(() -> newest(".vectors"), Files::exists);
-        Path slots = store.resolve("log/" + site.client.get("/v1/tables/t").path("id").asText() + "/slots");
+        Path slots = store.resolve(
+                "log/" + site.client.get("/v1/tables/t").path("id").asText() + "/slots");
         List<Path> earlier = entriesOf(slots);
         site.shell.ok("delete t --key 2");
         site.shell.ok("compact t");
@@ -288,9 +289,9 @@ class LostDeletesTest {
 
     private static List<Path> entriesOf(Path... folders) {
         return Stream.of(folders)
-                .flatMap(folder -> Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of))
-                .flatMap(entry ->
-                        entry.isDirectory() ? entriesOf(entry.toPath()).stream() : Stream.of(entry.toPath()))
+                .flatMap(
+                        folder -> Stream.ofNullable(folder.toFile().listFiles()).flatMap(Stream::of))
+                .flatMap(entry -> entry.isDirectory() ? entriesOf(entry.toPath()).stream() : Stream.of(entry.toPath()))
                 .toList();
     }
 

@@ -63,7 +63,8 @@ final class BuildFailures {
             return;
         }
         boolean lasting = switch (setback.code()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED -> stuckFor(ReadFaults.isDenialToAWorker(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
+            case INVALID, TOO_LARGE, UNAUTHORIZED ->
+                stuckFor(ReadFaults.isDenialToAWorker(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
             case INTERNAL -> stuckFor(PATIENCE_WITH_THE_UNEXPLAINED);
             default -> {
                 stuckAt = null;

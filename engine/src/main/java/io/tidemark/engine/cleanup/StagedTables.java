@@ -169,8 +169,8 @@ public final class StagedTables {
     private void eraseOldVersions(String id) {
         store.eraseOldVersions(new TablePaths(id).incoming(), Long.MAX_VALUE, _ -> false).stream()
                 .findFirst()
-                .ifPresent(old ->
-                        LOG.warn("Rows of a creation that was never committed stay in {}: {}", old.location(), old.why()));
+                .ifPresent(old -> LOG.warn(
+                        "Rows of a creation that was never committed stay in {}: {}", old.location(), old.why()));
     }
 
     private static boolean wasGivenUp(Timeline timeline) {

@@ -1,13 +1,13 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.receipts.LostReceipts;
-import java.util.stream.Collectors;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.receipts.LostReceipts;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Accepts files again that were restored or touched. It fails, after doing all else, if any stay unreadable.
@@ -29,7 +29,11 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
             }
             List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
-            repair.accept(trust, digest, left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()), leader.jobs()::whileFolded);
+            repair.accept(
+                    trust,
+                    digest,
+                    left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()),
+                    leader.jobs()::whileFolded);
             LivenessRepair.requireNone(left);
             new LostReceipts(leader.term()).requireNone();
         } finally {

@@ -162,7 +162,8 @@ public final class TableJobs {
     /** A log that loses a slot is cut back, and the state before that slot needs its objects. A full store must still be swept. */
     private void sweepBehindACheckpoint(Cleanup.Doomed doomed) {
         if (!doomed.locations().isEmpty()) {
-            term.lifetime().attempt("Checkpointing table " + term.state().name(), () -> checkpoints.cover(doomed.instant()));
+            term.lifetime()
+                    .attempt("Checkpointing table " + term.state().name(), () -> checkpoints.cover(doomed.instant()));
         }
         cleanup.sweep(doomed);
     }

@@ -62,7 +62,8 @@ public final class Recovery {
                     source.reportDamagedRun(run.index().id(), location);
                 }
             }
-            if ((holdsKeysIn(state, location) || isDataFile(state, location)) && !state.header().dropped()) {
+            if ((holdsKeysIn(state, location) || isDataFile(state, location))
+                    && !state.header().dropped()) {
                 source.reportDamagedRun(TableSource.NO_INDEX, location);
             }
         } catch (TidemarkException e) {

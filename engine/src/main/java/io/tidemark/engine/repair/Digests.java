@@ -1,13 +1,13 @@
 package io.tidemark.engine.repair;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.tidemark.engine.compaction.CompactionPlan;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +53,10 @@ public final class Digests {
         Collections.shuffle(sample, term.scheduler().random());
         Summing summing = new Summing(term);
         List<DataFile> lost =
-                roundOf(summing.withLostSums(sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList()).stream());
+                roundOf(summing
+                        .withLostSums(
+                                sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList())
+                        .stream());
         summing.sum(lost, Effort.BACKGROUND);
         List<DataFile> now = lost.stream()
                 .flatMap(file -> Stream.ofNullable(term.state().file(file.id())))

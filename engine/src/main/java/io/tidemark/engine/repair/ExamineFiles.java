@@ -36,7 +36,9 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
             try {
                 DeletionVector vector =
                         Readers.of(node).vectorsOf(List.of(file)).getFirst();
-                Readers.of(node).afresh().parquet()
+                Readers.of(node)
+                        .afresh()
+                        .parquet()
                         .open(examined.found())
                         .rowsSkipping(decoded, position -> vector.kills(position, Long.MAX_VALUE))
                         .forEachRemaining(_ -> node.scheduler().giveWay());

@@ -1,9 +1,7 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.task.Task;
-import java.util.Optional;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
@@ -14,6 +12,7 @@ import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.schema.Column;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,8 +91,10 @@ record Examiner(Term term) {
                 List<DataFile> blamed = left.stream()
                         .filter(file -> file.source().location().equals(location))
                         .toList();
-                blamed.forEach(file -> findings.add(
-                        new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem), e.code() == ErrorCode.TOO_LARGE)));
+                blamed.forEach(file -> findings.add(new Finding(
+                        file,
+                        new Examination(Examination.Likeness.OTHER, file.source(), problem),
+                        e.code() == ErrorCode.TOO_LARGE)));
                 left.removeAll(blamed);
             }
         }

@@ -1,8 +1,5 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.timeline.state.VectorRef;
-import java.util.stream.Stream;
-import java.util.Set;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -13,11 +10,14 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a table's record of its data files in line with what the store now holds. */
@@ -32,7 +32,11 @@ public record FileRepair(Term term) {
      * @param whileSettled runs its second argument while the vectors of the files with these ids have all their deletes
      * @param lostDeletes damaged objects, without which a file's live rows cannot be read
      */
-    public void accept(boolean trusted, boolean digestAll, Set<String> lostDeletes, BiConsumer<List<Long>, Runnable> whileSettled) {
+    public void accept(
+            boolean trusted,
+            boolean digestAll,
+            Set<String> lostDeletes,
+            BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
         Map<String, ObjectInfo> present = new FileIdentity(
                         term.node().store(), term.scheduler(), term.node().cache())

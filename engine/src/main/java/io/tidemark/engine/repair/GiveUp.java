@@ -1,21 +1,21 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.engine.cleanup.ReleasedFiles;
-import io.tidemark.engine.receipts.LostReceipts;
-import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.receipts.LostReceipts;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.store.Locations;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,9 @@ public record GiveUp(Term term, boolean vouched) {
         Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
         List<ReceiptRun> archive = state.ledger().runs();
         Set<String> locations = locationsOf(
-                names, state, Stream.concat(ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
+                names,
+                state,
+                Stream.concat(ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
         ofDeletes.keySet().retainAll(locations);
         if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
             throw refusal(
@@ -62,14 +64,20 @@ public record GiveUp(Term term, boolean vouched) {
                 .map(
                         List.copyOf(ofDeletes.entrySet()),
                         PARALLEL_FILES,
-                        read -> lastingDamage(state, read.getKey(), locations, () -> read.getValue().run(term.node())));
+                        read -> lastingDamage(
+                                state,
+                                read.getKey(),
+                                locations,
+                                () -> read.getValue().run(term.node())));
         ofDeletes.forEach((location, read) -> {
             if (new Examiner(term).onAWorker(read).isPresent()) {
                 throw refusal(location, ONLY_THE_SERVER_FAILS);
             }
         });
         LostReceipts receipts = new LostReceipts(term);
-        List<ReceiptRun> lostRuns = archive.stream().filter(run -> locations.contains(run.location())).toList();
+        List<ReceiptRun> lostRuns = archive.stream()
+                .filter(run -> locations.contains(run.location()))
+                .toList();
         for (ReceiptRun run : lostRuns) {
             lastingDamage(state, run.location(), locations, () -> receipts.read(run));
         }
@@ -138,9 +146,7 @@ public record GiveUp(Term term, boolean vouched) {
         List<DataFile> unseen = Stream.concat(denied, unmounted).toList();
         List<Boolean> readable = term.scheduler().map(unseen, PARALLEL_FILES, examiner::workersRead);
         if (readable.contains(true)) {
-            throw refusal(
-                    unseen.get(readable.indexOf(true)).source().location(),
-ONLY_THE_SERVER_FAILS);
+            throw refusal(unseen.get(readable.indexOf(true)).source().location(), ONLY_THE_SERVER_FAILS);
         }
     }
 

@@ -1,9 +1,8 @@
 package io.tidemark.engine.repair;
 
-import java.util.function.Supplier;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -15,9 +14,9 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -30,9 +29,10 @@ public record LivenessRepair(Term term) {
     /** Returns the damage that is left. */
     public List<DamagedObjectException> mend() {
         TableState state = term.confirmedState();
-        List<DamagedObjectException> damaged = new LivenessObjects(state).damaged(term.node(), term.readFaults()).stream()
-                .filter(damage -> !new LostKeys(term).remake(damage.location()))
-                .toList();
+        List<DamagedObjectException> damaged = new LivenessObjects(state)
+                .damaged(term.node(), term.readFaults()).stream()
+                        .filter(damage -> !new LostKeys(term).remake(damage.location()))
+                        .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
         // An object that the store only fails to give may come back, but the instants that a new vector expires do not.
         boolean mayComeBack = damaged.stream()
@@ -108,8 +108,7 @@ public record LivenessRepair(Term term) {
 
     /** Cleanup may have taken an object rightly meanwhile. */
     private Set<String> stillNeeded(Stream<String> locations) {
-        Set<String> needed =
-                new LivenessObjects(term.confirmedState()).reads().keySet();
+        Set<String> needed = new LivenessObjects(term.confirmedState()).reads().keySet();
         return locations.filter(needed::contains).collect(Collectors.toCollection(TreeSet::new));
     }
 }

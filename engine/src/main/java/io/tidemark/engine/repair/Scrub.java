@@ -32,8 +32,7 @@ record Scrub(Term term) {
                 .accept(chosen, term.state().schema().columns(), false, Effort.REQUESTED).stream()
                         .filter(finding -> !finding.tooLarge())
                         .toList();
-        suspects.removeAll(
-                chosen.stream().map(file -> file.source().location()).collect(Collectors.toSet()));
+        suspects.removeAll(chosen.stream().map(file -> file.source().location()).collect(Collectors.toSet()));
         rotten.forEach(finding -> suspects.add(finding.file().source().location()));
         return rotten;
     }

@@ -1,13 +1,10 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.engine.job.ReadFaults;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Optional;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
@@ -18,6 +15,9 @@ import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Has workers take the block sums of large files, so that a read of a few rows can be held to a file's digest. */

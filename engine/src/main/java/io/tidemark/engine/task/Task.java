@@ -1,6 +1,5 @@
 package io.tidemark.engine.task;
 
-import io.tidemark.engine.repair.ReadLiveness;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.engine.NodeContext;
@@ -24,6 +23,7 @@ import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.repair.FindSuperseded;
+import io.tidemark.engine.repair.ReadLiveness;
 import io.tidemark.engine.repair.SumFiles;
 import io.tidemark.engine.settling.ScanUnindexedKeys;
 import io.tidemark.engine.settling.SettleRange;

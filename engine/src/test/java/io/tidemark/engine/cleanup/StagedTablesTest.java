@@ -1,11 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.OldVersion;
-import io.tidemark.store.ObjectStore;
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Scheduler;
@@ -13,6 +7,9 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.OldVersion;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
@@ -21,7 +18,10 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
@@ -44,7 +44,8 @@ class StagedTablesTest {
 
         @Override
         public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
-            oldVersions.removeIf(old -> old.startsWith(folder) && !spared.test(old) && deletedByMillis >= real.nowMillis());
+            oldVersions.removeIf(
+                    old -> old.startsWith(folder) && !spared.test(old) && deletedByMillis >= real.nowMillis());
             return List.of();
         }
     };

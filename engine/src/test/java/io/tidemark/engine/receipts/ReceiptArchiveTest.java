@@ -1,6 +1,5 @@
 package io.tidemark.engine.receipts;
 
-import io.tidemark.engine.command.Repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetWriter;

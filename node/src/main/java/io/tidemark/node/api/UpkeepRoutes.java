@@ -1,6 +1,5 @@
 package io.tidemark.node.api;
 
-import io.tidemark.engine.repair.LivenessRepair;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
@@ -10,6 +9,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.repair.LivenessRepair;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;

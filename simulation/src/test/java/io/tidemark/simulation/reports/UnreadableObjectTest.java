@@ -1,8 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.engine.command.Compact;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +10,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ThrottledException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -31,6 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store fails on some objects with the same errors as in an outage. */
 class UnreadableObjectTest {
@@ -279,7 +279,8 @@ class UnreadableObjectTest {
             story.cluster
                     .faults()
                     .refuse(
-                            reads(vector::equals).and(call -> workersToo || !call.from().startsWith("worker")),
+                            reads(vector::equals)
+                                    .and(call -> workersToo || !call.from().startsWith("worker")),
                             _ -> new DeniedException("Cannot read " + vector + ": Access Denied", new IOException()),
                             Duration.ofMinutes(5));
 

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.worker;
 
-import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.JobCosts;
@@ -11,6 +10,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.net.URI;
