@@ -82,7 +82,8 @@ record Mounts(Path planned, Path present, Path bootId) {
         try {
             return path.toRealPath();
         } catch (IOException absent) {
-            return path.getParent() instanceof Path parent ? resolved(parent).resolve(path.getFileName()) : path;
+            Path parent = path.getParent();
+            return parent == null ? path : resolved(parent).resolve(path.getFileName());
         }
     }
 
