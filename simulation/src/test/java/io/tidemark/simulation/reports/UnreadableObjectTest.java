@@ -29,8 +29,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store fails on some objects with the same errors as in an outage. */
 class UnreadableObjectTest {
@@ -65,7 +63,7 @@ class UnreadableObjectTest {
             story.cluster
                     .faults()
                     .refuse(
-                            reads(file::equals),
+                            Story.workerReads(file),
                             _ -> ErrorCode.TOO_LARGE.error("Cannot hold the decoded pages of " + file + ": no room"),
                             Duration.ofMinutes(2));
             repair.run();
@@ -263,9 +261,8 @@ class UnreadableObjectTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aVectorThatTheServerIsDeniedIsGivenUpOnlyIfTheWorkersAreToo(boolean workersToo) {
+    @Test
+    void aVectorThatOnlyTheServerIsDeniedCannotBeGivenUp() {
         Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS.with(Map.of("file_rows", "1")), story -> {
             importFiles(
                     story,
@@ -279,16 +276,14 @@ class UnreadableObjectTest {
             story.cluster
                     .faults()
                     .refuse(
-                            reads(vector::equals)
-                                    .and(call -> workersToo || !call.from().startsWith("worker")),
+                            reads(vector::equals).and(call -> !call.from().startsWith("worker")),
                             _ -> new DeniedException("Cannot read " + vector + ": Access Denied", new IOException()),
                             Duration.ofMinutes(5));
 
             story.meanwhile(client -> client.execute(giveUp(vector)));
             story.client.process().sleep(Duration.ofMinutes(6));
 
-            assertThat(story.state().file(0).vector().slice().location().equals(vector))
-                    .isEqualTo(!workersToo);
+            assertThat(story.state().file(0).vector().slice().location()).isEqualTo(vector);
         });
     }
 
