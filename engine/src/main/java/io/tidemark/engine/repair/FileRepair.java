@@ -1,5 +1,8 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.TidemarkException;
+import java.util.ArrayList;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -38,9 +41,7 @@ public record FileRepair(Term term) {
             Set<String> lostDeletes,
             BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
-        Map<String, ObjectInfo> present = new FileIdentity(
-                        term.node().store(), term.scheduler(), term.node().cache())
-                .find(files.stream().map(file -> file.source().location()).toList(), _ -> {});
+        Map<String, ObjectInfo> present = present(files);
         List<DataFile> doubtful = files.stream()
                 .filter(file ->
                         !unchanged(file.source(), present.get(file.source().location()))
@@ -72,6 +73,22 @@ public record FileRepair(Term term) {
                 .filter(finding -> after.retains(finding.file().id()))
                 .toList());
         new EarlyExpiry(term).requireSoundFirstOutput();
+    }
+
+    /** Rot can fail even a look at a file. That one counts as absent, and so is examined. */
+    private Map<String, ObjectInfo> present(List<DataFile> files) {
+        FileIdentity identity = new FileIdentity(term.node().store(), term.scheduler(), term.node().cache());
+        List<String> locations = new ArrayList<>(files.stream().map(file -> file.source().location()).toList());
+        while (true) {
+            try {
+                return identity.find(locations, _ -> {});
+            } catch (TidemarkException failure) {
+                if (!(term.readFaults().explained(failure, term.state()) instanceof DamagedObjectException damage)
+                        || !locations.removeIf(damage.location()::equals)) {
+                    throw failure;
+                }
+            }
+        }
     }
 
     private List<Long> stillUnproven(List<Examiner.Finding> left) {
