@@ -25,6 +25,10 @@ public final class StoreProbe {
     private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
     private static final int RACERS = 4;
     private static final int RACES = 2;
+    /** A store that checks the condition in only one of its parts fails just a share of the races. */
+    private static final int RACES_ON_S3 = 48;
+
+    private static final int PARALLEL_RACES = 4;
     /** An unordered store passes once in 720 times. */
     private static final int LISTED = 6;
 
@@ -36,6 +40,13 @@ public final class StoreProbe {
             for (int race = 0; race < RACES; race++) {
                 keys.add(FOLDER + scheduler.uniqueName());
                 race(store, scheduler, keys.get(race));
+            }
+            if (Locations.isS3Uri(store.uriOf(FOLDER))) {
+                List<String> more = Stream.generate(() -> FOLDER + scheduler.uniqueName())
+                        .limit(RACES_ON_S3)
+                        .toList();
+                keys.addAll(more);
+                scheduler.map(more, PARALLEL_RACES, key -> winners(store, scheduler, key));
             }
             List<String> listed = Stream.generate(() -> FOLDER + scheduler.uniqueName())
                     .limit(LISTED)
@@ -58,15 +69,19 @@ public final class StoreProbe {
         }
     }
 
-    private static void race(ObjectStore store, Scheduler scheduler, String key) {
-        List<Integer> racers = IntStream.range(0, RACERS).boxed().toList();
-        List<Boolean> won = scheduler.map(racers, RACERS, racer -> store.putIfAbsent(key, body(racer)));
+    private static List<Boolean> winners(ObjectStore store, Scheduler scheduler, String key) {
+        List<Boolean> won = scheduler.map(IntStream.range(0, RACERS).boxed().toList(), RACERS, racer -> store.putIfAbsent(key, body(racer)));
         if (Collections.frequency(won, true) > 1) {
-            throw refusal(store, "it let several writers create the same object");
+            throw refusal(store, "it let several writers create the same object, as MinIO with several pools does");
         }
+        return won;
+    }
+
+    private static void race(ObjectStore store, Scheduler scheduler, String key) {
+        List<Boolean> won = winners(store, scheduler, key);
         // Nobody is told that they won if the winner's first reply was lost.
         byte[] stored = store.get(key);
-        if (racers.stream()
+        if (IntStream.range(0, RACERS)
                 .noneMatch(racer -> Arrays.equals(stored, body(racer)) && (won.get(racer) || !won.contains(true)))) {
             throw refusal(store, "it did not keep the bytes of the writer that won");
         }

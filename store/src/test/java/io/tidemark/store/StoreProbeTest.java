@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.HashMap;
+import java.util.Map;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +39,26 @@ class StoreProbeTest {
                     memory.put(key, bytes);
                     return true;
                 }));
+    }
+
+    @Test
+    void refusesABucketThatFailsOnlyOneRaceInTwenty() {
+        Map<String, Integer> numbers = new HashMap<>();
+        ObjectStore bucket = new ForwardingStore(memory) {
+            @Override
+            public synchronized boolean putIfAbsent(String location, byte[] bytes) {
+                numbers.putIfAbsent(location, numbers.size() + 1);
+                return memory.putIfAbsent(location, bytes) || numbers.get(location) % 20 == 0;
+            }
+
+            @Override
+            public String uriOf(String location) {
+                return "s3://bucket/" + location;
+            }
+        };
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            assertFails(ErrorCode.INVALID, "several writers", () -> StoreProbe.check(bucket, scheduler));
+        }
     }
 
     @Test

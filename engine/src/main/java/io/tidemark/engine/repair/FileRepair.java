@@ -2,7 +2,6 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
-import java.util.ArrayList;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -14,6 +13,7 @@ import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,8 +77,10 @@ public record FileRepair(Term term) {
 
     /** Rot can fail even a look at a file. That one counts as absent, and so is examined. */
     private Map<String, ObjectInfo> present(List<DataFile> files) {
-        FileIdentity identity = new FileIdentity(term.node().store(), term.scheduler(), term.node().cache());
-        List<String> locations = new ArrayList<>(files.stream().map(file -> file.source().location()).toList());
+        FileIdentity identity = new FileIdentity(
+                term.node().store(), term.scheduler(), term.node().cache());
+        List<String> locations = new ArrayList<>(
+                files.stream().map(file -> file.source().location()).toList());
         while (true) {
             try {
                 return identity.find(locations, _ -> {});
