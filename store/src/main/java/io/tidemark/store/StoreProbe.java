@@ -70,7 +70,8 @@ public final class StoreProbe {
     }
 
     private static List<Boolean> winners(ObjectStore store, Scheduler scheduler, String key) {
-        List<Boolean> won = scheduler.map(IntStream.range(0, RACERS).boxed().toList(), RACERS, racer -> store.putIfAbsent(key, body(racer)));
+        List<Boolean> won = scheduler.map(
+                IntStream.range(0, RACERS).boxed().toList(), RACERS, racer -> store.putIfAbsent(key, body(racer)));
         if (Collections.frequency(won, true) > 1) {
             throw refusal(store, "it let several writers create the same object, as MinIO with several pools does");
         }

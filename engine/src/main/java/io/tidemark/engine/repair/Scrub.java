@@ -10,9 +10,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Looks for rot in files whose size and ETag are as they were. Only reading them shows it, and a lake is too large for that. */
-record Scrub(Term term) {
+record Scrub(Term term, int unsuspectedFiles) {
     private static final long UNSUSPECTED_BYTES = 1L << 30;
     private static final int UNSUSPECTED_FILES = 1000;
+
+    Scrub(Term term) {
+        this(term, UNSUSPECTED_FILES);
+    }
 
     /** Reads the files on which a read has failed, and a sample of the others that is all of a small table. */
     List<Examiner.Finding> rottenAmong(List<DataFile> files) {
@@ -22,7 +26,7 @@ record Scrub(Term term) {
         List<DataFile> chosen = new ArrayList<>();
         long bytes = 0;
         for (DataFile file : shuffled) {
-            boolean room = bytes < UNSUSPECTED_BYTES && chosen.size() < UNSUSPECTED_FILES;
+            boolean room = bytes < UNSUSPECTED_BYTES && chosen.size() < unsuspectedFiles;
             if (room || suspects.contains(file.source().location())) {
                 chosen.add(file);
                 bytes += file.source().size();

@@ -1,5 +1,6 @@
 package io.tidemark.engine.repair;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +15,10 @@ import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Recovery;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
@@ -54,21 +57,7 @@ class GiveUpTest {
 
     @Test
     void noDeletesAreGivenUpBesideAnOlderNode() {
-        server.start();
-        Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", true)), List.of("id"));
-        TableSpec table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT))
-                .spec();
-        String part = new PartWriter(store, scheduler)
-                .write(
-                        table,
-                        PartKind.DELETES,
-                        List.<Object[]>of(new Object[] {1L}).iterator());
-        server.execute("t", new Commit("r", List.of(part), List.of(), false));
-        String keys = store.list("tables/", 100).stream()
-                .map(object -> object.location())
-                .filter(location -> location.endsWith(".part"))
-                .findFirst()
-                .orElseThrow();
+        String keys = commitOne(PartKind.DELETES, ".part");
         store.delete(List.of(keys));
         worker.start();
         Repair giveUp = new Repair(List.of(keys), false, false);
@@ -77,6 +66,49 @@ class GiveUpTest {
 
         lowestLevel.set(FeatureLevel.NEWEST);
         assertThatCode(() -> server.execute("t", giveUp)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aServerFindsTheLostDeletesThatAnOlderSequencerOverlooks() {
+        String keys = commitOne(PartKind.DELETES, ".part");
+        Runnable check =
+                () -> LivenessRepair.requireNoneOverlooked(node((_, message, _) -> message), () -> server.table("t"));
+        check.run();
+
+        store.delete(List.of(keys));
+
+        assertThatThrownBy(check::run).hasMessageContainingAll(keys, "upgrade");
+    }
+
+    @Test
+    void aFileOutsideTheSampleIsExaminedOnceAReadHasFailedOnIt() {
+        String file = commitOne(PartKind.ROWS, ".parquet");
+        worker.start();
+        store.put(file, new byte[store.get(file).length]);
+        Command scrub = leader -> new Scrub(leader.term(), 0)
+                .rottenAmong(leader.term().state().retainedFiles().toList())
+                .size();
+        assertThat(server.execute("t", scrub)).isZero();
+
+        new Recovery(server.reader("t").source()).reportRuns(server.table("t"), file);
+
+        assertThat(server.execute("t", scrub)).isOne();
+    }
+
+    /** Returns the object with that ending. */
+    private String commitOne(PartKind kind, String ending) {
+        server.start();
+        Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", true)), List.of("id"));
+        TableSpec table = server.createTable(new TableDefinition("t", schema, Retention.DEFAULT))
+                .spec();
+        String part = new PartWriter(store, scheduler)
+                .write(table, kind, List.<Object[]>of(new Object[] {1L}).iterator());
+        server.execute("t", new Commit("r", List.of(part), List.of(), false));
+        return store.list("tables/", 100).stream()
+                .map(object -> object.location())
+                .filter(location -> location.endsWith(ending))
+                .findFirst()
+                .orElseThrow();
     }
 
     private NodeContext node(Transport transport) {
