@@ -279,12 +279,10 @@ class LostDeletesTest {
         return folder.resolve("store").relativize(object).toString();
     }
 
-    private Path newest(String ending) throws IOException {
-        try (Stream<Path> all = Files.walk(folder.resolve("store"))) {
-            return all.filter(path -> path.toString().endsWith(ending))
-                    .max(Comparator.comparing(path -> path.toFile().lastModified()))
-                    .orElseThrow();
-        }
+    private Path newest(String ending) {
+        return Site.objects(folder.resolve("store"), ending).stream()
+                .max(Comparator.comparing(path -> path.toFile().lastModified()))
+                .orElseThrow();
     }
 
     private static List<Path> entriesOf(Path... folders) {

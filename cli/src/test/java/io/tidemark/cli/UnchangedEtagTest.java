@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,10 +78,8 @@ class UnchangedEtagTest {
                 "--level-delay-seconds=1");
     }
 
-    private List<Path> stored(String ending) throws IOException {
-        try (Stream<Path> objects = Files.walk(folder.resolve("store/tables"))) {
-            return objects.filter(path -> path.toString().endsWith(ending)).toList();
-        }
+    private List<Path> stored(String ending) {
+        return Site.objects(folder.resolve("store"), ending);
     }
 
     private static void flip(Path file, int offset) throws IOException {
