@@ -44,6 +44,8 @@ class ConnectionTest {
             shell.save("token", "sesame\n");
 
             shell.ok("table create t n:long --token-file token --ca-cert ../ca.pem");
+            shell.save("rotating", "\uFEFF# The second is new.\r\nsesame\r\nbarley\r\n");
+            shell.ok("table list --token-file rotating --ca-cert ../ca.pem");
             assertThat(shell.ok("table list --token-file token --ca-cert ../ca.pem")
                             .lines())
                     .containsExactly("t");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.access.Tokens;
 import io.tidemark.node.local.CopiedFolder;
 import java.io.IOException;
 import java.net.URI;
@@ -127,10 +128,7 @@ public final class Connection {
         if (tokenFile == null) {
             return terminal.variable("TIDEMARK_TOKEN").orElse(null);
         }
-        try {
-            return Files.readString(terminal.folder().resolve(tokenFile)).strip();
-        } catch (IOException e) {
-            throw ErrorCode.INVALID.error("Cannot read the token from " + tokenFile + ": " + e, e);
-        }
+        return Tokens.from(terminal.folder().resolve(tokenFile), System::nanoTime)
+                .own();
     }
 }
