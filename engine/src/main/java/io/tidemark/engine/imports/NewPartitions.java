@@ -57,13 +57,36 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     /** Returns the same commit, with its files bound to the values in their paths if they have any. */
-    public Commit resolve(String name, Commit commit) {
-        if (commit.files().isEmpty()) {
+    public Commit resolve(TableState table, Commit commit) {
+        try {
+            return commit.files().isEmpty() ? commit : bind(table, commit);
+        } catch (TidemarkException unusable) {
+            if (unusable.code() == ErrorCode.UNAVAILABLE || !anotherCopyCommits(table, commit)) {
+                throw unusable;
+            }
             return commit;
         }
+    }
+
+    /**
+     * Only the sequencer knows of a copy that is still loading. It gives an empty commit of the same id that copy's instant, or
+     * {@code unavailable} until there is one, and otherwise refuses it.
+     */
+    private boolean anotherCopyCommits(TableState table, Commit commit) {
+        try {
+            server.execute(table, new Commit(commit.requestId(), List.of(), List.of(), false));
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.INVALID) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private Commit bind(TableState table, Commit commit) {
         List<String> files = commit.files().stream().map(policy::check).toList();
         List<String> named = commit.files().stream().map(policy::asNamed).toList();
-        TableState table = server.table(name);
         // The ledger answers for what was committed before, even if the files are gone by now.
         if (table.ledger()
                 .judge(new Ledger.Claim(commit.requestId(), List.of(), files))

@@ -115,7 +115,8 @@ class TimeUnitsTest {
         assertThat(looksAtFiles.get()).isLessThan(3);
 
         Commit later = new Commit("later", List.of(), List.of(save("ns")), false);
-        assertThatThrownBy(() -> partitions.resolve("t", later)).hasMessageContainingAll("'at'", "microseconds");
+        assertThatThrownBy(() -> partitions.resolve(server.table("t"), later))
+                .hasMessageContainingAll("'at'", "microseconds");
         assertThatThrownBy(() -> partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD)))
                 .hasMessageContainingAll("'at'", "microseconds");
 
@@ -128,7 +129,8 @@ class TimeUnitsTest {
     @Test
     void oldMicrosecondsTakeAnyUnit() {
         importAsTheFirstRelease(List.of("us"));
-        server.execute("t", partitions.resolve("t", new Commit("later", List.of(), List.of(save("ns")), false)));
+        server.execute(
+                "t", partitions.resolve(server.table("t"), new Commit("later", List.of(), List.of(save("ns")), false)));
         partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD));
         assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000, NANOSECONDS / 1000);
     }

@@ -6,9 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.DurationUnits;
@@ -28,7 +26,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /** Parts and commits. */
 record WriteRoutes(
@@ -120,24 +117,31 @@ record WriteRoutes(
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
         markIfSequencer(exchange);
-        // A part names its table. Files do not, so a late copy could add them to a new table of the same name.
-        Caller caller = commit.files().isEmpty() ? Caller.PRESENT : exchange::clientWaiting;
-        Supplier<Command> command = () -> new ReportedCommit(partitions.resolve(table, commit));
         ReportedCommit.Report report = ReportedCommit.Report.of(
                 Target.isNamedById(exchange)
-                        ? Target.of(server, exchange).execute(command.get())
-                        : CurrentTable.call(server, table, () -> {
-                            if (!commit.files().isEmpty()) {
-                                // Resolving the files may already alter the table.
-                                caller.checkWaiting();
-                                server.refuseLateCopy(table, commit.requestId());
-                            }
-                            return server.execute(table, command.get(), caller);
-                        }));
+                        ? commitTo(Target.of(server, exchange), commit)
+                        : CurrentTable.call(server, table, () -> commitByName(exchange, commit)));
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }
         return report.repeated() ? report : Map.of("instant", report.instant());
+    }
+
+    /** A part names its table. Files do not, so a late copy could add them to a new table of the same name. */
+    private long commitByName(Exchange exchange, Commit commit) {
+        if (commit.files().isEmpty()) {
+            return server.execute(Paths.table(exchange), new ReportedCommit(commit));
+        }
+        // The name is looked up once, so that the table which lets the files in is the one that gets them.
+        Target target = Target.of(server, exchange);
+        // Resolving the files may already alter the table.
+        target.caller().checkWaiting();
+        server.refuseLateCopy(target.table(), commit.requestId());
+        return commitTo(target, commit);
+    }
+
+    private long commitTo(Target target, Commit commit) {
+        return target.execute(new ReportedCommit(partitions.resolve(target.table(), commit)));
     }
 
     private void markIfSequencer(Exchange exchange) {

@@ -245,8 +245,8 @@ public final class Server implements AutoCloseable {
     }
 
     /** For a commit of files that does not say which table of the name it means. */
-    public void refuseLateCopy(String table, String requestId) {
-        forerunners.refuseLateCopy(open(table), requestId);
+    public void refuseLateCopy(TableState table, String requestId) {
+        forerunners.refuseLateCopy(tables.hosted(table.id()), requestId);
     }
 
     public DropsByName dropsByName() {

@@ -15,6 +15,7 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.Test;
 class StaleSequencerTest {
     private static final String URL = "server";
     private static final String FILE = "s3://lake/wider.parquet";
+    private static final ImportPolicy POLICY = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
@@ -53,8 +55,8 @@ class StaleSequencerTest {
     private final CompletableFuture<Void> fileInspected = new CompletableFuture<>();
     private final AtomicBoolean holdsFirstLook = new AtomicBoolean();
     private final CompletableFuture<Void> firstLookGoesOn = new CompletableFuture<>();
-    private final Server server =
-            new Server(context(), URL, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
+    private final CompletableFuture<Void> fileMissed = new CompletableFuture<>();
+    private final Server server = new Server(context(), URL, POLICY);
     private final Schema schema = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
     private final TableState table = startWithTable();
     private final Timeline follower = new Timeline(new TableLog(store, table.id()), scheduler);
@@ -146,6 +148,29 @@ class StaleSequencerTest {
     }
 
     @Test
+    void aCopyThatItsOwnServerCannotReadGetsTheOutcomeOfTheOneThatIsLoading() {
+        Commit load = new Commit("load", List.of(), List.of(putFile()), false);
+        NewPartitions partitions = new NewPartitions(context(), server, POLICY);
+        TableState atArrival = server.table("t");
+        holdsFirstLook.set(true);
+        CompletableFuture<Long> first = scheduler.fork(() -> server.execute(table, load));
+        scheduler.await(fileInspected);
+        store.delete(List.of(FILE));
+
+        CompletableFuture<Long> second =
+                scheduler.fork(() -> server.execute(table, partitions.resolve(atArrival, load)));
+        scheduler.await(fileMissed);
+        putFile();
+        firstLookGoesOn.complete(null);
+
+        assertThat(scheduler.await(second)).isEqualTo(scheduler.await(first));
+        Commit alone = new Commit("other", List.of(), List.of("s3://lake/none.parquet"), false);
+        assertThatThrownBy(() -> partitions.resolve(atArrival, alone))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID)
+                .hasMessageContaining("none.parquet");
+    }
+
+    @Test
     void aDropIsNotRepeatedOnceItsCallerHasLeft() {
         AtomicInteger looks = new AtomicInteger();
         Caller leavesAfterOneAttempt = () -> {
@@ -190,7 +215,11 @@ class StaleSequencerTest {
                         scheduler.await(firstLookGoesOn);
                     }
                 }
-                return super.stat(location);
+                Optional<ObjectInfo> found = super.stat(location);
+                if (location.equals(FILE) && found.isEmpty()) {
+                    fileMissed.complete(null);
+                }
+                return found;
             }
         };
         Transport alone = (url, message, timeout) -> {
