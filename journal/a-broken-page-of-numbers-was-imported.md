@@ -11,3 +11,4 @@
 **Test.** `InspectTest.aPageOfNumbersThatCannotBeReadIsRefused`.
 
 **Left.** A larger file still gets in, because an import in place would otherwise read the whole table first. Reading the page is an error that names the file.
+Checking only each chunk's first page header would be cheap and would pass `known-bugs/files/43`, but it finds no other broken page, so it was not done.

@@ -23,3 +23,6 @@ whole read in the background, one request more for a node's first read, and up t
 **Tests.** `FlippedBitsTest.aDigestStandsInForPageChecksums` and `RottenImportTest`. `RepairTest` needed a larger file for its cases with no digest, and `LongPagesTest` allows one block more in a read.
 
 **Left.** Nothing can tell a flip before the digest. Iceberg clients read the file themselves.
+
+A flip before the first read leaves a valid file with another value, which its writer could have meant, so no check can find it. Reading each file whole at its commit would only move that moment, and an import of 120 TB would first read all of it.
+A larger limit than 4 MiB would pass `known-bugs/operator/46` and leave the same gap for the next size, so the limit stays. An owner who can afford the read closes the gap with `repair --digest`.

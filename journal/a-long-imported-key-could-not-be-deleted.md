@@ -10,4 +10,5 @@
 
 **Test.** `ImportedValuesTest.anImportedKeyThatIsTooLongToWriteCanBeDeleted`.
 
-**Left.** A key of over 16 MiB.
+**Left.** A key of over 16 MiB. Workers and servers, also those of 0.3.0, open up to 16 blocks of keys at once and count none of them against their heaps. With no limit, one delete of a huge key could end every worker that settles it,
+which is worse than a clear 413 for a key of that size. Refusing the import would need every binary key read, and would not help a table that has one.

@@ -14,5 +14,4 @@ for a file that has over 262,144 rows in doubt.
 
 **Tests.** `ManyDeletesTest` and `DeleteLogTest`.
 
-**Left.** A deletion vector is still one array, at 12 bytes for each dead row and up to three times that while it grows. So the heap still bounds
-the dead rows of one file. Lifting that needs a vector that stays encoded, in chunks.
+**Left.** A deletion vector was still one array, [until it was packed](a-files-deletes-took-36-bytes-each.md).

@@ -13,3 +13,9 @@ An upload of Parquet with times of day makes one more request.
 **Tests.** `TimeUnitsTest`, and `IcebergCatalogTest.rewrittenTimesOfTwoUnitsAreHandedOutNeitherByAPlanNorByManifests`.
 
 **Left.** Files that an earlier release has already compacted show no unit. In a table of over 64 old files, times that lie in none of the 64 sampled are not noticed.
+
+A time that 0.2.0 or 0.3.0 took as an upload mixes unnoticed too, as `known-bugs/operator/60` shows. This release refuses that upload. No later fix is possible: a part keeps only numbers, and 3,600,000,000 is both a converted 01:00
+and a plain number of nanoseconds that a careful writer sent. Refusing every such table that has had a write would stop the right ones.
+
+For files that an earlier release compacted (`operator/47`), the state keeps neither their paths nor their units. The list of released files has some paths, but only for keyed tables or dead rows, and not which release imported them.
+By their footers alone, a table whose two units 0.3.0 converted rightly would be refused for good. A guard that also looked for numbers too large for microseconds could prove some mixtures with nanoseconds, while the originals exist. It was not built.

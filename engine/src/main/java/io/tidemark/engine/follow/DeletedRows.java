@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.format.vector.DeletionVector;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.roaringbitmap.RoaringBitmap;
@@ -26,10 +25,7 @@ final class DeletedRows {
     DeletionVector asVector(long firstInstant) {
         DeletionVector all = DeletionVector.EMPTY;
         for (Map.Entry<Integer, RoaringBitmap> step : killed.entrySet()) {
-            int[] positions = step.getValue().toArray();
-            long[] instants = new long[positions.length];
-            Arrays.fill(instants, firstInstant + step.getKey());
-            all = all.union(DeletionVector.of(positions, instants));
+            all = all.union(DeletionVector.of(step.getValue(), firstInstant + step.getKey()));
         }
         return all;
     }

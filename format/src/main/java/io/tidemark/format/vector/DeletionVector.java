@@ -45,6 +45,12 @@ public final class DeletionVector {
         return all.finish();
     }
 
+    public static DeletionVector of(RoaringBitmap positions, long instant) {
+        Appender all = new Appender(EMPTY, 0);
+        positions.forEach((int position) -> all.add(position, instant));
+        return all.finish();
+    }
+
     public int size() {
         return instants.size();
     }

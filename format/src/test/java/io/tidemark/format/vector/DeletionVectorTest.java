@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class DeletionVectorTest {
     private static final DeletionVector SOME =
@@ -33,6 +34,14 @@ class DeletionVectorTest {
             assertThat(united.deadAt(5).toArray()).containsExactly(0, 7);
             assertThat(united.deadAt(1L << 40).toArray()).containsExactly(0, 3, 7, Integer.MAX_VALUE);
         }
+    }
+
+    @Test
+    void aBitmapsRowsDieAtOneInstant() {
+        RoaringBitmap rows = RoaringBitmap.bitmapOf(0, 70_000, Integer.MAX_VALUE);
+        DeletionVector vector = DeletionVector.of(rows, 5);
+        assertThat(vector.deadAt(4).toArray()).isEmpty();
+        assertThat(vector.deadAt(5).toArray()).isEqualTo(rows.toArray());
     }
 
     @Test

@@ -27,7 +27,6 @@ import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,12 +129,10 @@ public final class Importer {
         VectorPack pack = new VectorPack(new TablePaths(table.id()).upload(upload, "vectors"));
         Map<Integer, VectorRef> vectors = new TreeMap<>();
         for (int i = 0; i < files.size(); i++) {
-            int[] positions = files.get(i).deleted().toArray();
-            if (positions.length > 0) {
+            if (!files.get(i).deleted().isEmpty()) {
                 // They were dead at the table's first instant.
-                long[] instants = new long[positions.length];
-                Arrays.fill(instants, 1);
-                vectors.put(i, new VectorRef(pack.add(DeletionVector.of(positions, instants)), positions.length));
+                DeletionVector dead = DeletionVector.of(files.get(i).deleted(), 1);
+                vectors.put(i, new VectorRef(pack.add(dead), dead.size()));
             }
         }
         if (vectors.isEmpty()) {
