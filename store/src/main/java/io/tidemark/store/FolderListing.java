@@ -56,10 +56,6 @@ final class FolderListing {
         return found;
     }
 
-    static boolean hides(String folder, String name) {
-        return PendingFile.isNamed(name) || (name.startsWith(".") && !Locations.writtenByClients(folder));
-    }
-
     /** Editors lock a file with a link to nothing, under a name that starts with a dot. */
     private static boolean isBrokenLink(Path path) {
         return Files.isSymbolicLink(path) && !path.getFileName().toString().startsWith(".");
@@ -73,7 +69,7 @@ final class FolderListing {
                 if (!own) {
                     String uri = path.toUri().toString();
                     entries.add(new Entry(path, uri, uri.endsWith("/")));
-                } else if (hides(location, name)) {
+                } else if (Locations.isHidden(location + name)) {
                     PendingFile.removeIfAbandoned(folders, path);
                 } else {
                     boolean isFolder = Files.isDirectory(path);

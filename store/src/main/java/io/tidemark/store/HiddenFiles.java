@@ -21,7 +21,7 @@ record HiddenFiles(DurableFolders folders, Predicate<Unfinished> doomed) {
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
             for (Path path : paths) {
                 String name = path.getFileName().toString();
-                if (FolderListing.hides(location, name)) {
+                if (Locations.isHidden(location + name)) {
                     discardIfDoomed(path, location).ifPresent(left::add);
                 } else if (Files.isDirectory(path)) {
                     left.addAll(discard(path, location + name + "/"));
@@ -38,11 +38,8 @@ record HiddenFiles(DurableFolders folders, Predicate<Unfinished> doomed) {
     private Optional<Unfinished> discardIfDoomed(Path path, String folder) throws IOException {
         String name = path.getFileName().toString();
         Optional<Unfinished> found = FileStatus.of(path)
-                .map(status -> new Unfinished(
-                        path.toUri().toString(),
-                        PendingFile.targetOf(name).map(folder::concat).orElse(null),
-                        TimeUnit.NANOSECONDS.toMillis(status.modifiedNanos()),
-                        PendingFile.isNamed(name) ? null : "another program left it: delete it yourself"));
+                .map(status -> Unfinished.hidden(
+                        path.toUri().toString(), folder + name, TimeUnit.NANOSECONDS.toMillis(status.modifiedNanos())));
         if (PendingFile.isNamed(name) && found.filter(doomed).isPresent()) {
             PendingFile.remove(folders, path);
             return Optional.empty();

@@ -69,6 +69,15 @@ public final class Locations {
                 : requireKey(key);
     }
 
+    /** Whether listings of a store's own objects leave this key out. */
+    public static boolean isHidden(String key) {
+        return writtenByClients(key) ? PendingFile.isNamed(nameOf(key)) : key.startsWith(".") || key.contains("/.");
+    }
+
+    static String nameOf(String key) {
+        return key.substring(key.lastIndexOf('/') + 1);
+    }
+
     static boolean writtenByClients(String key) {
         return key.startsWith("incoming/");
     }

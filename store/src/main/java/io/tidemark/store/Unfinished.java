@@ -13,4 +13,15 @@ public record Unfinished(
         String uri,
         @Nullable String target,
         long sinceMillis,
-        @Nullable String obstacle) {}
+        @Nullable String obstacle) {
+    /** For a key that {@link Locations#isHidden}. */
+    public static Unfinished hidden(String uri, String key, long sinceMillis) {
+        String name = Locations.nameOf(key);
+        String folder = key.substring(0, key.length() - name.length());
+        return new Unfinished(
+                uri,
+                PendingFile.targetOf(name).map(folder::concat).orElse(null),
+                sinceMillis,
+                PendingFile.isNamed(name) ? null : "another program left it: delete it yourself");
+    }
+}

@@ -15,6 +15,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 class S3StoreTest extends StoreContract {
     private static MinioServer minio;
@@ -67,6 +70,29 @@ class S3StoreTest extends StoreContract {
         assertThat(store.discardUnfinished(List.of("tables/"), write -> false))
                 .map(Unfinished::target)
                 .containsExactlyInAnyOrder("tables/t/work/running", "tables/other/work/dead");
+    }
+
+    @Test
+    void theHiddenFilesOfACopiedFolderAreNotListedButAccountedFor() {
+        String root = UUID.randomUUID().toString();
+        try (ObjectStore bucket = Stores.openPlain(at("contract/" + root));
+                S3Client s3 = S3Client.builder()
+                        .endpointOverride(minio.endpoint())
+                        .region(Region.US_EAST_1)
+                        .forcePathStyle(true)
+                        .build()) {
+            bucket.put("log/t/slots/1", bytes(1));
+            for (String name : List.of(".pending-7-2-9fd2", ".pending-7-3-9fd2", ".DS_Store")) {
+                s3.putObject(
+                        put -> put.bucket("contract").key(root + "/log/t/slots/" + name), RequestBody.fromString("x"));
+            }
+
+            assertThat(bucket.list("log/t/slots/", 1)).map(ObjectInfo::location).containsExactly("log/t/slots/1");
+            bucket.discardUnfinished(List.of("log/t/"), write -> !"log/t/slots/3".equals(write.target()));
+            assertThat(bucket.discardUnfinished(List.of("log/t/"), write -> false))
+                    .map(write -> write.uri().substring(write.uri().lastIndexOf('/')))
+                    .containsExactly("/.DS_Store", "/.pending-7-3-9fd2");
+        }
     }
 
     @Test

@@ -119,10 +119,9 @@ public final class S3Store implements ObjectStore {
         return S3Errors.call("list", place, () -> {
             List<ObjectInfo> found = new ArrayList<>();
             for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
+                String location = folder + object.key().substring(place.key().length());
                 // Consoles mark folders with empty objects whose names end in a slash.
-                if (!object.key().endsWith("/")) {
-                    String location =
-                            folder + object.key().substring(place.key().length());
+                if (!object.key().endsWith("/") && (Locations.isUri(folder) || !Locations.isHidden(location))) {
                     found.add(S3Reads.info(location, object.size(), object.eTag()));
                 }
                 if (found.size() == limit) {
@@ -184,7 +183,9 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
-        return new S3Multiparts(client, root).discard(folders, doomed);
+        List<Unfinished> left = new ArrayList<>(new S3Multiparts(client, root).discard(folders, doomed));
+        folders.forEach(folder -> left.addAll(new S3HiddenObjects(client, root).discard(folder, doomed)));
+        return left;
     }
 
     @Override
