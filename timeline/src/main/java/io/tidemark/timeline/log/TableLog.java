@@ -124,6 +124,13 @@ public final class TableLog {
         return newestOf(store.list(checkpoints, 1));
     }
 
+    /** Zero if there is none. */
+    long checkpointBefore(long slot) {
+        return newestOf(store.list(checkpoints, Integer.MAX_VALUE).stream()
+                .filter(found -> slotOf(found.location()) < slot)
+                .toList());
+    }
+
     /** Parts are listed after all checkpoints. */
     private long newestOf(List<ObjectInfo> listed) {
         return listed.isEmpty() || listed.getFirst().location().startsWith(checkpoints + PART)

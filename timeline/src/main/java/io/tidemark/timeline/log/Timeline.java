@@ -1,6 +1,6 @@
 package io.tidemark.timeline.log;
 
-import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
 import io.tidemark.timeline.change.Change;
@@ -283,14 +283,28 @@ public final class Timeline {
         while (slot > reached.slot()) {
             try {
                 return Optional.of(log.readCheckpoint(slot, scheduler));
-            } catch (MissingObjectException trimmed) {
+            } catch (DamagedObjectException trimmedOrDamaged) {
                 long newer = log.latestCheckpointSlot();
                 if (newer == slot) {
-                    throw trimmed;
+                    return Optional.of(replayedThrough(slot).orElseThrow(() -> trimmedOrDamaged));
                 }
                 slot = newer;
             }
         }
         return Optional.empty();
+    }
+
+    /** What a damaged checkpoint held, from the one before it. Empty unless every slot between them is still there. */
+    private Optional<Head> replayedThrough(long checkpointSlot) {
+        long older = log.checkpointBefore(checkpointSlot);
+        Head reached = older == 0 ? Head.START : log.readCheckpoint(older, scheduler);
+        while (reached.slot() < checkpointSlot) {
+            List<byte[]> batches = readAfter(reached.slot());
+            if (batches.isEmpty() || !log.trusts(reached.slot() + 1)) {
+                return Optional.empty();
+            }
+            reached = replay(reached, batches);
+        }
+        return Optional.of(reached);
     }
 }

@@ -253,6 +253,27 @@ class LostObjectsTest {
     }
 
     @Test
+    void aDamagedCheckpointIsMadeUpForOnlyByTheOneBeforeAndEverySlotBetween() {
+        Sequencer sequencer = lead(store);
+        trimToTheEnd();
+        record(sequencer, "a");
+        record(sequencer, "b");
+        Timeline writer = follower(store);
+        writer.log().writeCheckpoint(writer.fresh());
+        long latest = record(sequencer, "c");
+        String newest = store.list("log/t1/checkpoints/", 1).getFirst().location();
+        byte[] bytes = store.get(newest);
+        bytes[bytes.length / 2] ^= 1;
+        store.put(newest, bytes);
+
+        assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
+
+        lose(WITNESS);
+        store.delete(List.of(slot(4), slot(5)));
+        assertMisses(newest, follower(store)::fresh);
+    }
+
+    @Test
     void aCheckpointThatWasNotStoredIsNoGroundForTrimming() {
         Timeline timeline = follower(new ForwardingStore(store) {
             @Override
