@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -24,6 +25,60 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalClusterTest {
     @TempDir
     Path dir;
+
+    @Test
+    void ofClustersThatStartTogetherInOneFolderOnlyOneRuns(@TempDir Path folder) throws Exception {
+        List<Process> starters = new ArrayList<>();
+        try {
+            for (int i = 0; i < 3; i++) {
+                starters.add(new ProcessBuilder(
+                                System.getProperty("java.home") + "/bin/java",
+                                "-Xmx128m",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                Starter.class.getName(),
+                                folder.toString())
+                        .start());
+            }
+            for (Process starter : starters) {
+                assertThat(starter.inputReader(StandardCharsets.UTF_8).readLine())
+                        .isEqualTo("ready");
+            }
+            for (Process starter : starters) {
+                starter.getOutputStream().close();
+            }
+            List<String> outcomes = new ArrayList<>();
+            for (Process starter : starters) {
+                outcomes.add(starter.inputReader(StandardCharsets.UTF_8).readLine());
+            }
+
+            assertThat(outcomes).containsExactlyInAnyOrder("started", "EXISTS", "EXISTS");
+        } finally {
+            starters.forEach(Process::destroy);
+            LocalCluster.open(folder).down();
+        }
+    }
+
+    static final class Starter {
+        private Starter() {}
+
+        static void main(String[] arguments) throws IOException {
+            ClusterOptions options = ClusterOptions.builder(Path.of(arguments[0]))
+                    .servers(1)
+                    .workers(1)
+                    .serverHeapMib(512)
+                    .workerHeapMib(512)
+                    .build();
+            System.out.println("ready");
+            System.in.readAllBytes();
+            try {
+                LocalCluster.up(options);
+                System.out.println("started");
+            } catch (TidemarkException e) {
+                System.out.println(e.code());
+            }
+        }
+    }
 
     @Test
     void aNodeIsNotTakenForStartedBecauseAnotherAnswersAtItsPort(@TempDir Path folder) {

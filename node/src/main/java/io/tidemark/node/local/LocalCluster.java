@@ -6,15 +6,18 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.node.StoreWait;
 import io.tidemark.node.api.HealthRoute;
+import io.tidemark.store.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Objects;
 /** A cluster of processes on this machine, described by {@code cluster.json} in its folder. They outlive this object. */
 public final class LocalCluster {
     static final String FILE = "cluster.json";
+    private static final String LOCK = "cluster.lock";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final int PROBE_TIMEOUT_MILLIS = 2000;
     private static final int LOG_LINES_SHOWN = 5;
@@ -51,6 +55,25 @@ public final class LocalCluster {
 
     /** Returns when every node answers. If one cannot start, all are stopped. */
     public static LocalCluster up(ClusterOptions options) {
+        requireFreeFolder(options);
+        List<LocalNode> nodes = new ClusterPlan(options, Machine.current()).nodes();
+        try (FileChannel lock = FileChannel.open(
+                PrivateFiles.createFolders(options.dir).resolve(LOCK),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+            // Of two that start together, the second would replace the first one's list of nodes.
+            lock.lock();
+            requireFreeFolder(options);
+            LocalCluster cluster =
+                    new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
+            cluster.start(nodes, false);
+            return cluster;
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot start nodes in " + options.dir + ": " + e, e);
+        }
+    }
+
+    private static void requireFreeFolder(ClusterOptions options) {
         if (Files.exists(options.dir.resolve(FILE)) && read(options.dir).runsInItsFolder()) {
             throw ErrorCode.EXISTS.error("A cluster is already running in " + options.dir
                     + ". Stop it with: tidemark cluster down --dir " + options.dir);
@@ -58,11 +81,6 @@ public final class LocalCluster {
         if (Files.exists(options.dir.resolve(FILE)) && !options.storeGiven) {
             read(options.dir).requireOwnStore();
         }
-        List<LocalNode> nodes = new ClusterPlan(options, Machine.current()).nodes();
-        LocalCluster cluster =
-                new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
-        cluster.start(nodes, false);
-        return cluster;
     }
 
     public static LocalCluster open(Path dir) {
