@@ -8,4 +8,4 @@
 
 **Cost.** None. The fresh look at the table was already taken.
 
-**Test.** `RepeatedRequestsTest.aServerThatHasNotHeardOfTheDropKnowsALateCommitOfFilesToo`.
+**Test.** `PausedServerTest`. A first test with no pause passed without the fix, since the other server heard of the drop too soon.

@@ -115,26 +115,6 @@ class RepeatedRequestsTest {
     }
 
     @Test
-    void aServerThatHasNotHeardOfTheDropKnowsALateCommitOfFilesToo() throws IOException {
-        Api behind = cluster.start("server").table("t");
-        table.write("n\n1\n");
-        Path file = Files.write(
-                cluster.lake().resolve("a.parquet"),
-                table.with("Accept", Api.PARQUET).get("/rows").response().body());
-        // It hears of a drop by itself within a second, so one round might miss the moment.
-        for (int round = 0; round < 5; round++) {
-            String load = "{'request_id': 'a" + round + "', 'files': ['" + file.toUri() + "']}";
-            behind.get("").ok();
-            table.post("/commits", load).ok();
-            table.delete("").ok();
-            create();
-            table.write("n\n1\n");
-
-            assertThat(behind.post("/commits", load).invalid()).contains("late copy");
-        }
-    }
-
-    @Test
     void aRetryIsNoLateCopyIfItsFirstCopyWasLetIn() throws IOException {
         table.write("n\n1\n");
         Path file = Files.write(
