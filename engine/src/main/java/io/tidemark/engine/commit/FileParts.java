@@ -10,6 +10,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
@@ -44,6 +45,7 @@ final class FileParts {
 
     private final Leadership leader;
     private final NodeContext node;
+    private final ParquetFiles parquet;
     private final TableSpec table;
     private final UploadName upload;
 
@@ -51,6 +53,7 @@ final class FileParts {
     FileParts(Leadership leader, TableSpec table, UploadName upload) {
         this.leader = leader;
         this.node = leader.term().node();
+        this.parquet = new ParquetFiles(new SmallFiles(node.store()), node.scheduler(), node.cache());
         this.table = table;
         this.upload = upload;
     }
@@ -83,7 +86,7 @@ final class FileParts {
     private ParquetSource inspect(String file) {
         node.scheduler().betweenSteps();
         try {
-            return node.parquet().inspect(file, table.schema());
+            return parquet.inspect(file, table.schema());
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }
@@ -101,7 +104,7 @@ final class FileParts {
     private KeysRef readAndStoreKeys(ParquetSource source) {
         KeySetBuilder keys = new KeySetBuilder();
         try {
-            node.parquet().open(source).readKeys(table.schema().keyColumns(), keys::add);
+            parquet.open(source).readKeys(table.schema().keyColumns(), keys::add);
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }

@@ -30,8 +30,11 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +47,7 @@ class ImportTest {
 
     private final ObjectStore store = new MemoryStore();
     private final Set<Thread> footerReaders = ConcurrentHashMap.newKeySet();
+    private final Queue<Slice> reads = new ConcurrentLinkedQueue<>();
 
     /** Hundreds of threads that never wait would starve the server's pings. */
     @Test
@@ -101,6 +105,33 @@ class ImportTest {
         });
     }
 
+    /** A request for each column made these the slowest of all commits. */
+    @Test
+    void aCommitReadsItsSmallFileInOneRequest() {
+        Schema keyed = Schemas.create(
+                List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", true)),
+                List.of("id"));
+        String location = FOLDER + "batch.parquet";
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(keyed.columns(), bytes);
+        new Random(1).longs(40_000).forEach(id -> writer.write(new Object[] {id, Long.toString(id * id, 36)}));
+        writer.finish(location);
+        store.put(location, bytes.toByteArray());
+        assertThat(bytes.size()).isBetween(512 << 10, 4 << 20);
+
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Server server = new Server(
+                        context(scheduler), "only", new ImportPolicy(List.of(URI.create(FOLDER)), List.of()))) {
+            server.start();
+            server.createTable(new TableDefinition("t", keyed, Retention.DEFAULT));
+
+            server.execute("t", new Commit("batch", List.of(), List.of(location), true));
+
+            assertThat(server.table("t").tail().keyCount()).isEqualTo(40_000);
+            assertThat(reads).containsExactly(new Slice(location, 0, bytes.size()));
+        }
+    }
+
     private void withWorker(ObjectStore itsStore, Consumer<Server> test) {
         try (SystemScheduler scheduler = new SystemScheduler();
                 Server server = new Server(
@@ -140,6 +171,7 @@ class ImportTest {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
                 if (slice.location().startsWith(FOLDER)) {
+                    reads.add(slice);
                     footerReaders.add(Thread.currentThread());
                     // Keeps this thread busy while the others start.
                     scheduler.sleep(Duration.ofMillis(5));
