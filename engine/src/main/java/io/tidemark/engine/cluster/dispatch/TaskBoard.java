@@ -90,13 +90,18 @@ public final class TaskBoard {
         group.sealed = true;
     }
 
-    public Message.Assignments poll(Message.Poll poll) {
+    /** For a worker on another machine. */
+    Message.Assignments poll(Message.Poll poll) {
+        return poll(poll, false);
+    }
+
+    public Message.Assignments poll(Message.Poll poll, boolean besideServer) {
         CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
         WorkerState seat;
         boolean standsStill;
         boolean busy;
         synchronized (this) {
-            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, scheduler.nanoTime()));
+            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, writes, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
                 return new Message.Assignments(List.of(), 0, false, 0);
             }
@@ -104,6 +109,7 @@ public final class TaskBoard {
             shares.slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
+            seat.besideServer = besideServer;
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
             // A lease that the worker doesn't list was in a reply that got lost.

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.dispatch;
 
+import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerState {
     /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
     private static final int LEAST_QUICK_TASKS = 2;
+
+    /** Stops come too late for a write that meets a build on all cores (journal/builds-raised-commit-p99.md). */
+    private static final int SLOTS_FOR_EACH_BUILD_TASK_BESIDE_COMMITS = 4;
 
     record Lease(Ticket ticket, long startNanos) {}
 
@@ -28,6 +32,9 @@ final class WorkerState {
     @Nullable
     String url;
 
+    /** It has the server's machine. */
+    boolean besideServer;
+
     long heardNanos;
     long restUntilNanos;
     /** Writes read it without the board. */
@@ -36,7 +43,10 @@ final class WorkerState {
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
-    WorkerState(String worker, long nowNanos) {
+    private final WritesInFlight writes;
+
+    WorkerState(String worker, WritesInFlight writes, long nowNanos) {
+        this.writes = writes;
         this.worker = worker;
         standing = new WorkerBackoff(worker);
         restUntilNanos = nowNanos;
@@ -44,6 +54,12 @@ final class WorkerState {
     }
 
     boolean hasRoom(Lane lane) {
+        if (lane == Lane.BUILD
+                && besideServer
+                && writes.commitsPerSecond() > 0
+                && running(lane) >= Math.ceilDiv(slots, SLOTS_FOR_EACH_BUILD_TASK_BESIDE_COMMITS)) {
+            return false;
+        }
         return lane.takesSlot() ? busySlots() < slots : running(lane) < Math.max(LEAST_QUICK_TASKS, slots);
     }
 

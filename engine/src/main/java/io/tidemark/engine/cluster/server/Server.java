@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.rpc.Machines;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
@@ -298,7 +299,7 @@ public final class Server implements AutoCloseable {
                 yield true;
             }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
-            case Message.Poll poll -> host.board().poll(poll);
+            case Message.Poll poll -> host.board().poll(poll, Machines.areOne(host.url(), poll.url()));
             case Message.Report report -> {
                 Message.Report heard = MissingFileCheck.at(
                         InspectionCheck.at(report, host), host.node().store());

@@ -3,20 +3,18 @@ package io.tidemark.engine.cluster.worker;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.JobCosts;
-import io.tidemark.core.Loopback;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.rpc.Machines;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,16 +60,8 @@ final class ServerLink {
         this.lanes = lanes;
         // To the workers of a server on another machine, a loopback address would mean some other process.
         String own = node.pieces().url();
-        this.urlForPeers = own != null && onLoopback(own) && !onLoopback(url) ? null : own;
-        this.besideServer = onLoopback(url) || (own != null && Objects.equals(hostOf(own), hostOf(url)));
-    }
-
-    private static boolean onLoopback(String url) {
-        return Loopback.isHost(hostOf(url));
-    }
-
-    private static String hostOf(String url) {
-        return URI.create(url).getHost();
+        this.urlForPeers = own != null && Machines.onLoopback(own) && !Machines.onLoopback(url) ? null : own;
+        this.besideServer = Machines.areOne(url, own);
     }
 
     ServerLink start() {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -181,6 +182,29 @@ class TaskBoardTest {
         assertThat(board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
                         .commitsPerSecond())
                 .isEqualTo(67);
+    }
+
+    @Test
+    void whileCommitsFlowABuildGetsAQuarterOfTheSlotsOnTheServersMachine() {
+        writes.commitEnds();
+        writes.commitEnds();
+        submit(Lane.BUILD, 100);
+        submit(Lane.UPKEEP, 2);
+
+        List<Message.Assignment> beside = pollBeside(Set.of());
+
+        assertThat(beside).filteredOn(task -> task.lane() == Lane.BUILD).hasSize(3);
+        assertThat(beside).filteredOn(task -> task.lane() == Lane.UPKEEP).hasSize(2);
+        assertThat(poll("elsewhere")).hasSize(10);
+
+        pass(Duration.ofSeconds(3));
+        assertThat(pollBeside(beside.stream().map(Message.Assignment::id).collect(Collectors.toSet())))
+                .hasSize(5);
+    }
+
+    private List<Message.Assignment> pollBeside(Set<Long> running) {
+        return board.poll(new Message.Poll("beside", sequence++, 10, running, null), true)
+                .tasks();
     }
 
     @Test
