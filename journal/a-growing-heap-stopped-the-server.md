@@ -13,12 +13,12 @@ During the last run we read each process's CPU time, page faults and threads fro
 
 ## Cause
 
-Memory that the virtual machine had not used lately came at about 200 MB a second for each thread. The run took about 90 GB of it.
+Memory that the virtual machine had not used lately came at about 200 MB a second for each thread. The run took over 80 GB of it.
 
 - **Servers.** In the longest pause a server used no user time for 1.6 s, had one thread in the kernel, and took almost no page faults, while shared memory grew by 300 MB. ZGC's heap is a file in memory. The collector extends it as threads allocate, one at a time, and this kernel clears each page there and then.
-  A takeover wakes hundreds of threads, and each wants a page of 2 MB. Three more pauses had that look. In the others the server still ran, but its heap grew no faster than memory came. Every server that paused had outgrown the 2 GB that it starts with, and had not reached its 8 GB.
+  A takeover wakes hundreds of threads, and each wants a page of 2 MB. Four more pauses had that look. In the others the server still ran, but its heap grew no faster than memory came. Every server that paused had outgrown the 2 GB that it starts with, and had not reached its 8 GB.
   That is why the pauses fell on young servers, and after takeovers.
-- **The check's own benchmark.** Its heap grew to 27 GB in the same way. For the first minute it wrote a third to a half of its rate, with 8,000 threads waiting, and then three times its rate. Both misses of the writers are from that minute, when the probes' commits paused for only 1.2 and 2.3 s.
+- **The check's own benchmark.** Its heap grew to 27 GB in the same way. During the first two faults it made 25 and 38 of its 67 commits a second, with thousands of threads waiting, and then up to 185. Both misses of the writers are from those faults, when the probes' commits paused for only 1.2 and 2.3 s.
 - **Once,** a restarted server also took 27 cores for 0.4 s as it warmed up, within a pause of 1.1 s on another server whose heap was growing. That is left as it is.
 
 ## Fix
