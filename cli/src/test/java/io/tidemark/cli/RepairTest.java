@@ -11,9 +11,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imported files that their owner touches, rewrites or loses. */
 class RepairTest {
@@ -129,6 +132,52 @@ class RepairTest {
         assertThat(site.ids("lookup t hashed 1 7")).containsExactly(1L);
         assertThat(site.ids("scan t")).hasSize((int) LARGE - 1).doesNotContain(7L);
         site.shell.ok("index verify t sorted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 3})
+    void aFileThatSettlingHasLeftBehindIsIndexedAfreshUnlessItHadLostARow(long writtenBefore) throws IOException {
+        startWithLargeFilesKept();
+        site.put("t/owned.parquet", 1, LARGE);
+        site.shell.ok("import t lake/t --key id");
+        site.write("t", writtenBefore);
+        site.shell.ok("compact t");
+        reverse(LARGE);
+        site.shell.ok("delete t --key 7");
+        site.shell.fails(1, "compact t", "owned.parquet");
+
+        if (writtenBefore > 0) {
+            site.shell.fails(1, "repair t", "only by position");
+            return;
+        }
+        site.shell.ok("repair t");
+
+        assertThat(site.ids("scan t")).hasSize((int) LARGE).doesNotContain(7L);
+        site.shell.ok("compact t");
+        assertThat(site.ids("scan t")).hasSize((int) LARGE).doesNotContain(7L);
+    }
+
+    @Test
+    void aPurgeSaysThatAListOfReplacedFilesIsDamagedOrLost() throws IOException {
+        startWithLargeFilesKept();
+        imported(100);
+        site.shell.ok("delete t --key 1");
+        site.shell.ok("compact t --purge");
+        String purge = "clean t --purge --retain 0s";
+        assertThat(site.shell.ok(purge).out()).contains("owned.parquet").doesNotContain("lost or damaged");
+        List<Path> lists = Site.objects(folder.resolve("store"), "").stream()
+                .filter(object -> object.getParent().endsWith("released"))
+                .toList();
+
+        for (Path list : lists) {
+            Files.write(list, new byte[50]);
+        }
+        assertThat(site.shell.ok(purge).out()).contains("lost or damaged");
+
+        for (Path list : lists) {
+            Files.delete(list);
+        }
+        assertThat(site.shell.ok(purge).out()).contains("lost or damaged");
     }
 
     @Test

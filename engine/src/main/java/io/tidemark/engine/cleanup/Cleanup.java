@@ -118,6 +118,7 @@ public final class Cleanup {
         node.store().delete(StaleManifests.find(node, state, term::confirmedState));
         ReleasedFiles released = new ReleasedFiles(node, state.paths());
         if (released.mayHaveHadPathValues(state)) {
+            released.addMissingWitnesses();
             List<String> lists = new ArrayList<>(released.lists());
             Collections.shuffle(lists, term.scheduler().random());
             lists.stream()

@@ -23,8 +23,10 @@ public final class DroppedTableObjects {
     public void delete() {
         Head head = timeline.forgetDroppedContents();
         if (!head.state().header().keepsFiles()) {
-            for (String folder :
-                    List.of(head.state().paths().root(), head.state().paths().incoming())) {
+            for (String folder : List.of(
+                    head.state().paths().root(),
+                    head.state().paths().incoming(),
+                    ReleasedFiles.witnessFolder(head.state().paths()))) {
                 store.delete(store.list(folder, Integer.MAX_VALUE).stream()
                         .map(ObjectInfo::location)
                         .toList());

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
@@ -9,6 +10,7 @@ import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
@@ -29,7 +31,9 @@ import java.util.stream.Stream;
  * Remembers the files outside the store that compaction has replaced. They are their owner's to delete, and hold
  * erased rows until then. There is no end to them, so they are kept beside the table's state and not in it.
  *
- * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}]}))</pre>
+ * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}]}))
+ * witness/@released/TABLE/FIRST-ID   empty; such a list was written
+ * </pre>
  *
  * A veiled location is the folder above a path's values, and a digest of the whole path.
  */
@@ -58,6 +62,50 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
                     expiring.getFirst().id(),
                     node.scheduler().uniqueName());
             node.store().put(paths.released() + name, FORMAT.seal(Smile.write(new Stored(files))));
+            node.store().put(witnessOf(paths.released() + name), new byte[0]);
+        }
+    }
+
+    static String witnessFolder(TablePaths paths) {
+        return Witness.folderOf("@released/" + paths.tableId());
+    }
+
+    /** Releases up to 0.3.0 wrote none. */
+    void addMissingWitnesses() {
+        List<String> lists = lists();
+        Set<String> present = lists.isEmpty() ? Set.of() : Set.copyOf(witnesses());
+        lists.stream()
+                .map(this::witnessOf)
+                .filter(witness -> !present.contains(witness))
+                .forEach(witness -> node.store().put(witness, new byte[0]));
+    }
+
+    /** The lists that are damaged, and the witnesses of those that are gone. */
+    Stream<String> lost() {
+        List<String> witnesses = witnesses();
+        List<String> lists = lists();
+        Set<String> accounted = lists.stream().map(this::witnessOf).collect(Collectors.toSet());
+        return Stream.concat(
+                witnesses.stream().filter(witness -> !accounted.contains(witness)),
+                lists.stream().filter(this::isDamaged));
+    }
+
+    private List<String> witnesses() {
+        return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    private String witnessOf(String list) {
+        return witnessFolder(paths) + firstIdOf(list).substring(paths.released().length());
+    }
+
+    private boolean isDamaged(String list) {
+        try {
+            decode(list);
+            return false;
+        } catch (DamagedObjectException damage) {
+            return !(damage instanceof MissingObjectException);
         }
     }
 
@@ -125,7 +173,7 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
             if (!veiled.equals(files)) {
                 String successor = firstIdOf(list) + node.scheduler().uniqueName();
                 node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled))));
-                if (read(successor).isPresent()) {
+                if (read(successor).equals(Optional.of(veiled))) {
                     node.store().delete(List.of(list));
                 }
             }
@@ -194,15 +242,22 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
                         .flatMap(this::readOrItsSuccessor));
     }
 
+    /** A damaged list has no files, so that it stops nothing else. {@link #lost} tells of it. */
     private Optional<List<Released>> read(String list) {
         try {
-            ByteBuffer body = FORMAT.open(node.store().get(list), list);
-            byte[] bytes = new byte[body.remaining()];
-            body.get(bytes);
-            return Optional.of(Smile.read(bytes, Stored.class).files());
+            return Optional.of(decode(list));
         } catch (MissingObjectException replaced) {
             return Optional.empty();
+        } catch (DamagedObjectException damage) {
+            return Optional.of(List.of());
         }
+    }
+
+    private List<Released> decode(String list) {
+        ByteBuffer body = FORMAT.open(node.store().get(list), list);
+        byte[] bytes = new byte[body.remaining()];
+        body.get(bytes);
+        return Smile.read(bytes, Stored.class).files();
     }
 
     private String firstIdOf(String list) {

@@ -105,7 +105,7 @@ public record Unerased(NodeContext node, TableState state) {
         LOG,
         /** A list or a manifest repeats the values in the path of a file that has left the table. */
         PATH_VALUES,
-        /** Release 0.1.0 kept no list of the imported files that it replaced, or their folder cannot be listed. */
+        /** Release 0.1.0 kept no list of the imported files that it replaced, a list is lost, or their folder cannot be listed. */
         UNLISTED_IMPORTS
     }
 
@@ -114,7 +114,8 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
-        return joined(List.of(this::unsettled, () -> dataFiles(true), this::released, this::unlistedImports));
+        return joined(List.of(
+                this::unsettled, () -> dataFiles(true), this::released, this::lostLists, this::unlistedImports));
     }
 
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
@@ -187,6 +188,19 @@ public record Unerased(NodeContext node, TableState state) {
                                 Reason.RELEASED,
                                 file.deadRows(),
                                 "this table no longer needs it: delete it yourself"));
+    }
+
+    private Stream<Holder> lostLists() {
+        return new ReleasedFiles(node, state.paths())
+                .lost()
+                .map(
+                        location -> holder(
+                                location,
+                                Reason.UNLISTED_IMPORTS,
+                                0,
+                                "a list of replaced imported files in "
+                                        + state.paths().released()
+                                        + " is lost or damaged: restore it, or look for those originals yourself and then delete this object"));
     }
 
     private Stream<Holder> unsettled() {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.folding;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.compaction.CompactionPlan;
@@ -119,7 +120,35 @@ public final class Folding {
 
     /** Brings the vectors of these files as far as the log is, but for those that cannot be read. */
     public void foldNow(List<Long> fileIds) {
-        reviews.run(() -> fold(fileIds, Effort.REQUESTED));
+        reviews.run(() -> {
+            fold(fileIds, Effort.REQUESTED);
+            fileIds.stream()
+                    .filter(term.state().tail().log().behind()::containsKey)
+                    .forEach(this::foldOneThatIsBehind);
+        });
+    }
+
+    /** As far as it is settled. That reads the file only if the log has unconfirmed deletes of its rows. */
+    private void foldOneThatIsBehind(long id) {
+        try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
+            TableState state = job.snapshot();
+            DeleteLog log = state.tail().log();
+            if (state.retains(id)
+                    && state.file(id) instanceof DataFile file
+                    && file.foldedThrough() < log.settledThrough(file)) {
+                long through = log.settledThrough(file);
+                FoldDeletes.Vectors grown = job.await(job.run(
+                        new FoldDeletes(
+                                state.schema().keyColumns(),
+                                List.of(file),
+                                LoggedDeletes.of(log, List.of(file)).upTo(through),
+                                job.output()),
+                        new TaskGroup(Lane.UPKEEP)));
+                job.await(job.record(new VectorsGrown(job.pin(), through, List.of(id), grown.byFile())));
+            }
+        } catch (DamagedObjectException unconfirmed) {
+            // Its deletes stay in the log, and the repair names the file.
+        }
     }
 
     private static NavigableMap<Long, DeleteLogRun> runsOf(TableState state) {

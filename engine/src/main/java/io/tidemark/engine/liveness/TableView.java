@@ -62,7 +62,9 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
             return null;
         }
         ToLongFunction<DataFile> settledThrough = file -> {
-            if (tail.log().behind().containsKey(file.id())
+            // The successor that a repair gives such a file is as far behind, under another id.
+            if ((tail.log().behind().containsKey(file.id())
+                            || tail.log().settledThrough(file) < tail.log().floor())
                     && !tail.between(tail.log().settledThrough(file), Math.min(after, instant))
                             .isEmpty()) {
                 throw behind(readers, state, file);

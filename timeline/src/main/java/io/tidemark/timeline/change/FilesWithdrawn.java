@@ -2,6 +2,7 @@ package io.tidemark.timeline.change;
 
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -20,9 +21,15 @@ public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successo
     public static boolean canSucceed(TableState state, DataFile file) {
         return file.removed()
                 || (file.vector() == null
-                        && file.foldedThrough() >= state.tail().log().floor()
+                        && file.foldedThrough()
+                                >= keysKeptFor(file, state.tail().log())
                         && (file.foldedThrough() >= file.addedAt()
                                 || !state.schema().keyed()));
+    }
+
+    /** The tail has every commit after this instant, until a round has met the file's successor. */
+    private static long keysKeptFor(DataFile file, DeleteLog log) {
+        return Math.min(log.floor(), log.behind().getOrDefault(file.id(), Long.MAX_VALUE));
     }
 
     @Override
