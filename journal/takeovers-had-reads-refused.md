@@ -13,3 +13,5 @@ A round with no record-key index reads the whole table however few its keys. I c
 **Cost.** A read that is refused in the end hears so up to 10 s later. After fruitless terms, a few more rounds run until their size is back.
 
 **Tests.** `ProgressTest.aReadThatFindsTheTailTooLongWaitsForASlowRound` and `termsThatFinishNoRoundMakeTheNextSmallerEvenIfAReaderAsksForIt`.
+
+**A second look** found no safe fix. Every way to keep a round across a fence lets a worker's output outlive its pin, and cleanup's safety rests on that pin. Settling inside the commit would make writers read.

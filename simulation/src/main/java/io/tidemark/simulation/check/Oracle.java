@@ -95,6 +95,11 @@ public final class Oracle implements StoreWatcher {
         return states.getLast();
     }
 
+    /** How many slots the true history has. */
+    public long slots() {
+        return slots;
+    }
+
     /** The latest instant that any client has been told of. Whatever begins now must see it. */
     public long acknowledged() {
         return acknowledged;

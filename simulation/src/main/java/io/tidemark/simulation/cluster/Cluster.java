@@ -157,7 +157,7 @@ public final class Cluster {
                 from, new Call(from.name(), to.name(), Call.Verb.ASK, what), timeout, () -> to.receive(request));
     }
 
-    private Machine machine(String url) {
+    Machine machine(String url) {
         return machines().stream()
                 .filter(machine -> machine.name().equals(url))
                 .findFirst()

@@ -3,13 +3,19 @@ package io.tidemark.simulation.cluster;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A run's last act, since it may leave the table damaged: the store loses one of the objects that say what exists. */
@@ -29,7 +35,8 @@ public final class Losses {
 
     public void tryOne() {
         if (!table.header().dropped()) {
-            List<Runnable> kinds = List.of(this::loseNewestSlots, this::loseCatalogEntry, this::loseBoundary);
+            List<Runnable> kinds =
+                    List.of(this::loseNewestSlots, this::loseCatalogEntry, this::loseBoundary, this::loseFence);
             cluster.world().dice().oneOf(kinds).run();
         }
     }
@@ -42,7 +49,7 @@ public final class Losses {
         if (earlier.isEmpty()
                 || !slots.contains(earlier.getLast())
                 || new TableLog(cluster.storeOf(client.process()), table.id()).latestCheckpointSlot()
-                        >= Long.parseLong(earlier.getLast().replaceFirst(".*/", ""))) {
+                        >= numberOf(earlier.getLast())) {
             return;
         }
         slots.subList(slots.indexOf(earlier.getLast()), slots.size()).forEach(cluster.oracle()::sabotage);
@@ -75,6 +82,62 @@ public final class Losses {
         paused.process().resume();
         client.process().sleep(SETTLING);
         insist(() -> client.through(paused).table());
+    }
+
+    /** The deposed sequencer's put then wins the fence's slot. Its state shows at once if it believes that. */
+    private void loseFence() {
+        if (cluster.servers().size() < 2 || table.following() != null) {
+            return;
+        }
+        insist(() -> addColumn(client));
+        Hold put = cluster.faults()
+                .holdNext(call -> call.verb() == Call.Verb.PUT_IF_ABSENT
+                        && call.subject().startsWith(TableLog.folderOf(table.id()) + "slots/"));
+        client.process().launch(() -> attempt(() -> addColumn(client)));
+        Machine deposed = cluster.machine(put.awaitCaught(client.process()).from());
+        List<Machine> others = cluster.servers().stream()
+                .filter(server -> !server.equals(deposed))
+                .toList();
+        List<Long> fences = new ArrayList<>();
+        cluster.oracle().watch((change, _) -> {
+            if (change instanceof Fenced) {
+                fences.add(cluster.oracle().slots());
+            }
+        });
+        deposed.process().pause();
+        insist(() -> addColumn(client.through(others.getFirst())));
+        client.process().sleep(SETTLING);
+        // Nothing can tell of the loss of the very last slot once another has taken its place.
+        if (fences.isEmpty() || fences.getFirst() == cluster.oracle().slots()) {
+            return;
+        }
+        others.forEach(Machine::crash);
+        inLog("slots/").stream()
+                .filter(slot -> numberOf(slot) == fences.getFirst())
+                .forEach(cluster.oracle()::sabotage);
+        deposed.process().resume();
+        put.release();
+        client.process().sleep(SETTLING);
+    }
+
+    private static void attempt(Runnable request) {
+        try {
+            Client.succeeds(request);
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.DAMAGED) {
+                throw e;
+            }
+        }
+    }
+
+    /** It always takes a slot, and trims none. */
+    private static void addColumn(Client through) {
+        through.execute(
+                new AddColumn(new ColumnDefinition("c" + through.process().uniqueName(), "long", false)));
+    }
+
+    private static long numberOf(String slot) {
+        return Long.parseLong(slot.replaceFirst(".*/", ""));
     }
 
     /** A restart that an earlier fault has put off may fall into the wait, and that server would have read the whole log. */

@@ -21,10 +21,11 @@ final class EntryMutations {
                     "Look only in the runs",
                     new Edit("EntryFinder", ".filter(index.coverage().debt()::contains)", ".limit(0)")),
             new Mutation(
-                    "covered-old-writer",
-                    "Entries from a writer that knows nothing of included columns are not used",
-                    "Use them",
-                    new Edit("Sidecar", "index.covering() ? KEYS - index.id() : index.id()", "index.id()")),
+                            "covered-old-writer",
+                            "Entries from a writer that knows nothing of included columns are not used",
+                            "Ignore what a part says its ids mean, which such a writer does not say; use them",
+                            new Edit("Sidecar", "index.covering() ? KEYS - index.id() : index.id()", "index.id()"))
+                    .after(new Edit("PartLoader", "then.agrees(index.id(), now)", "true")),
             new Mutation(
                     "entry-displaced",
                     "Only an upsert displaces a key's earlier entries",

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** The rules that keep a lost object from being taken for "none". */
 final class LossMutations {
+    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("Sequencer", "!timeline.reachesPast(slot)", "true");
+
     static final List<Mutation> ALL = List.of(
             new Mutation(
                     "witness-written",
@@ -21,10 +23,16 @@ final class LossMutations {
                     "Go by the boundaries alone",
                     new Edit("TableLog", "distrustedThrough.get() < slot &&", "")),
             new Mutation(
-                    "writer-checkpoint",
-                    "After a gap, the sequencer checks that no checkpoint has passed its slot",
-                    "Go by the boundaries alone",
-                    new Edit("Sequencer", "log.latestCheckpointSlot() < slot", "true")),
+                            "writer-checkpoint",
+                            "After a gap, the sequencer checks that no checkpoint has passed its slot",
+                            "Lose no fence, and don't look behind the slot; go by the boundaries alone",
+                            new Edit("Sequencer", "log.latestCheckpointSlot() < slot", "true"))
+                    .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
+            new Mutation(
+                    "lost-fence",
+                    "After a gap, the sequencer checks that the log does not go on behind its slot",
+                    "Take a free slot for the log's end",
+                    NO_LOOK_BEHIND_THE_SLOT),
             new Mutation(
                     "lost-catalog-entry",
                     "A name is not given away while a live table is listed under it",

@@ -37,10 +37,14 @@ final class Mutations {
                     "Don't check when a file was first taken in",
                     new Edit("Ledger", "takenAt[file] < voidBefore", "false")),
             new Mutation(
-                    "writer-boundary",
-                    "The sequencer checks the boundary after each put",
-                    "Reply without that check",
-                    new Edit("Sequencer", "Optional.of(log.trusts(slot))", "Optional.of(true)")),
+                            "writer-boundary",
+                            "The sequencer checks the boundary after each put",
+                            "Lose no objects, and make no checks after a gap; reply without that check",
+                            new Edit("Sequencer", "Optional.of(log.trusts(slot))", "Optional.of(true)"))
+                    .after(
+                            new Edit("Sequencer", "(gap &&", "(false &&"),
+                            LossMutations.NO_LOOK_BEHIND_THE_SLOT,
+                            new Edit("Ending", "new Losses(cluster, client).tryOne();", "")),
             new Mutation(
                     "overdue-put",
                     "An overdue log put counts only once one of its copies is answered",
@@ -212,7 +216,7 @@ final class Mutations {
                                     "T await(CompletableFuture<T> future) {",
                                     "T await(CompletableFuture<T> future) { if (snapshot.pins().containsKey(pin) && term.scheduler().random().nextBoolean()"
                                             + " && !term.scheduler().awaitDone(CompletableFuture.anyOf(future, failed), Duration.ofSeconds(2)))"
-                                            + " throw ErrorCode.REFUSED.error(\"Too slow\");")),
+                                            + " throw ErrorCode.UNAVAILABLE.error(\"Too slow\");")),
             new Mutation(
                     "void-first",
                     "An upload is deleted only after a record has made its commit impossible",

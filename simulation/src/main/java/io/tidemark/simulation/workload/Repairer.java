@@ -50,7 +50,9 @@ final class Repairer {
                 repair();
             }
         } catch (TidemarkException e) {
-            if (!oracle.explains(e)) {
+            boolean overtaken =
+                    e.code() == ErrorCode.REFUSED && oracle.state().header().dropped();
+            if (!overtaken && !oracle.explains(e)) {
                 throw e;
             }
         }
