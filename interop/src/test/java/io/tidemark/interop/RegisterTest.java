@@ -3,6 +3,7 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.interop.source.SourceFiles;
 import java.util.List;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -31,6 +32,27 @@ class RegisterTest extends WithJavaCatalog {
         catalog.dropTable(TableIdentifier.of("default", "plain"), true);
         register("plain", source);
         assertThat(cluster.scan("plain")).hasSize(2);
+    }
+
+    @Test
+    void aFileThatDisagreesWithItsPartitionIsRefused() {
+        Table source = TestTables.create(
+                folder.resolve("lake/late").toFile(),
+                "late",
+                SCHEMA,
+                PartitionSpec.builderFor(SCHEMA).identity("id").build(),
+                2);
+        // A file's partition is that of its first row.
+        SourceFiles files = new SourceFiles(source);
+        source.newAppend()
+                .appendFile(files.data(List.of(new Object[] {1}, new Object[] {1})))
+                .commit();
+        register("agreeing", source);
+        assertThat(cluster.scan("agreeing")).containsExactly(List.of("1"), List.of("1"));
+        source.newAppend()
+                .appendFile(files.data(List.of(new Object[] {2}, new Object[] {3})))
+                .commit();
+        assertThatThrownBy(() -> register("late", source)).hasMessageContaining("another id than its partition");
     }
 
     @Test

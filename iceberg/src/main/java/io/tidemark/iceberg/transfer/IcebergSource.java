@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
@@ -12,10 +13,13 @@ import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
@@ -23,6 +27,8 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the current snapshot of an Iceberg table. Its history, partitioning and properties stay behind. */
@@ -66,16 +72,59 @@ final class IcebergSource {
             PartitionField partition = partitionFields.get(i);
             Object value = file.data().partition().get(i, Object.class);
             for (Column column : columns) {
-                if (partition.transform().isIdentity()
-                        && partition.sourceId() == column.id()
-                        && value != null
-                        && !holds(fields, column, byId)) {
-                    constants.put(
-                            column.id(), Values.text(column.type(), IcebergSchemas.fromInternal(column.type(), value)));
+                if (!partition.transform().isIdentity() || partition.sourceId() != column.id()) {
+                    continue;
+                }
+                String text = textOf(column, value == null ? null : IcebergSchemas.fromInternal(column.type(), value));
+                if (!holds(fields, column, byId)) {
+                    if (text != null) {
+                        constants.put(column.id(), text);
+                    }
+                } else if (!statisticsAgree(file.data(), metadata.schema().findField(column.id()), value)
+                        && !rowsAgree(file, byId, column, text)) {
+                    throw refuse(
+                            file,
+                            "some rows have another " + column.name()
+                                    + " than its partition. Spark reads the partition's value, and PyIceberg the row's");
                 }
             }
         }
         return new ForeignTable.File(location, new Binding(byId, constants), file.deleted());
+    }
+
+    /** Whether the manifest proves that every row has that value. Bounds leave NaN out. */
+    private static boolean statisticsAgree(DataFile file, NestedField column, @Nullable Object value) {
+        int id = column.fieldId();
+        Long nulls = statistic(file.nullValueCounts(), id);
+        if (value == null) {
+            return Objects.equals(nulls, file.recordCount());
+        }
+        ByteBuffer bound = Conversions.toByteBuffer(column.type(), value);
+        return Objects.equals(nulls, 0L)
+                && !(value instanceof Float || value instanceof Double)
+                && bound.equals(statistic(file.lowerBounds(), id))
+                && bound.equals(statistic(file.upperBounds(), id));
+    }
+
+    private static <T> @Nullable T statistic(@Nullable Map<Integer, T> byColumn, int id) {
+        return byColumn == null ? null : byColumn.get(id);
+    }
+
+    private boolean rowsAgree(LiveFile file, boolean byId, Column column, @Nullable String text) {
+        ParquetSource source =
+                context.parquet().inspectUnchecked(io.locate(file.data().location()), _ -> new Binding(byId, Map.of()));
+        Iterator<Object[]> rows =
+                context.parquet().open(source).rowsSkipping(List.of(column), file.deleted()::contains);
+        while (rows.hasNext()) {
+            if (!Objects.equals(textOf(column, rows.next()[0]), text)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static @Nullable String textOf(Column column, @Nullable Object value) {
+        return value == null ? null : Values.text(column.type(), value);
     }
 
     private static boolean holds(List<FileField> fields, Column column, boolean byId) {

@@ -18,6 +18,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -31,13 +32,17 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
         }
     }
 
-    /** Oldest first. */
+    /** Oldest first, with statistics only of the columns whose values partitions hold. */
     static List<LiveFile> of(TableMetadata metadata, StoreFileIO io, ParquetFiles parquet, Scheduler scheduler) {
         List<FileScanTask> tasks = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> plan = new BaseTable(
-                        new StaticTableOperations(metadata, io, null), "source")
-                .newScan()
-                .planFiles()) {
+        TableScan scan = new BaseTable(new StaticTableOperations(metadata, io, null), "source").newScan();
+        List<String> inPartitions = metadata.specs().stream()
+                .flatMap(spec -> spec.identitySourceIds().stream())
+                .map(metadata.schema()::findColumnName)
+                .filter(Objects::nonNull)
+                .toList();
+        try (CloseableIterable<FileScanTask> plan =
+                (inPartitions.isEmpty() ? scan : scan.includeColumnStats(inPartitions)).planFiles()) {
             plan.forEach(tasks::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
