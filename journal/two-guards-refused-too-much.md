@@ -7,6 +7,7 @@ An outside test found both with stock clients. Each is narrower now, and neither
 **Cause.** A load [makes Java plan on the server](java-missed-rows-by-manifests.md) if a file would mislead it. Spark's stream then asks the scan for a `FileIO` that only a plan makes.
 
 **Fix.** Partial. A NaN counts only in a row group whose upper bound is a number. Spark and Flink write no such bound beside a NaN, and Spark finds that NaN with no plan. It costs one footer for each file and column, and saves reading the other row groups.
+A NaN in a path does not count either. Its plan failed every query, since Java cannot parse such a partition (`known-bugs/iceberg/37`), and `aNaNInAPathIsReadFromManifests` tests that.
 
 **Test.** `ManifestReadersTest.aTableWithAFileThatWouldBeMisreadIsPlannedOnTheServer`. Its NaN was one that misleads nobody, so it now has both kinds and reads the rows.
 

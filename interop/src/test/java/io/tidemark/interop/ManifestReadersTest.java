@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericRecord;
@@ -128,6 +129,22 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
+    void aNaNInAPathIsReadFromManifests() throws Exception {
+        cluster.client.createTable(
+                "paths",
+                List.of(new ColumnDefinition("id", "long", false), new ColumnDefinition("v", "double", false)),
+                List.of(),
+                null);
+        Path parent = Files.createDirectories(folder.resolve("lake/paths/v=NaN"));
+        Files.move(
+                write("paths", "optional int64 id;", List.of(row -> row.append("id", 1L))),
+                parent.resolve("a.parquet"));
+        cluster.command("import", "paths", parent.getParent().toString());
+        assertThat(firstColumn(IcebergGenerics.read(load("paths")).where(Expressions.greaterThan("v", 5.0))))
+                .containsExactly(1L);
+    }
+
+    @Test
     void columnsInAnotherOrderAreNotSwapped() throws Exception {
         cluster.client.createTable(
                 "swapped",
@@ -184,7 +201,9 @@ class ManifestReadersTest extends WithJavaCatalog {
                 Expressions.notIn(
                         "v", IntStream.range(0, 80_000).mapToObj(i -> 1e6f + i).toList()));
         Table table = catalog.loadTable(TableIdentifier.of("default", "paged"));
-        assertThat(table.newScan().filter(filter).planFiles())
+        List<FileScanTask> tasks = new ArrayList<>();
+        table.newScan().filter(filter).planFiles().forEach(tasks::add);
+        assertThat(tasks)
                 .hasSize(4)
                 .allMatch(task -> ExpressionParser.toJson(task.residual()).contains("Infinity"));
         assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))

@@ -105,9 +105,9 @@ record OddValues(NodeContext context) {
                         _ -> 0);
     }
 
-    /** Java's own writer leaves no usable bounds beside a NaN, and then nothing is skipped. */
+    /** Nothing is skipped for a NaN with no bounds beside it, as in a path or from Java's own writer. */
     private IntPredicate harmless(ParquetSource file, Column column, Kind kind) {
-        if (kind != Kind.NAN || file.binding().constants().containsKey(column.id())) {
+        if (kind != Kind.NAN) {
             return _ -> false;
         }
         IntPredicate hiding = context.parquet().rowsThatWouldHideNaN(file, column)::contains;
