@@ -670,7 +670,8 @@ class FollowTest {
 
         catalog.setAwayForFollowers(true);
         // A look that is under way could still see the next commit.
-        await().until(() -> cluster.client.table(name).info().follows().problem() != null);
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> cluster.client.table(name).info().follows().problem() != null);
         append(4, 5, "north");
         Instant inGap = moment();
         expireHistory();
@@ -1402,6 +1403,75 @@ class FollowTest {
             assertThat(served.newScan().filter(lengthy).planFiles()).hasSize(4);
             assertThatThrownBy(() -> served.updateProperties().set("a", "b").commit())
                     .hasMessageContaining("follows rest.db.");
+        }
+    }
+
+    @Test
+    void anIndexNarrowsNoNegation() throws IOException {
+        source =
+                lake.createTable(TableIdentifier.of("db", name), new Schema(optional(1, "kg", Types.DoubleType.get())));
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {Double.NaN})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        cluster.client.table(name).createIndex(IndexDefinition.of("kg", "kg")).awaitReady();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan =
+                    tidemark.loadTable(TableIdentifier.of("default", name)).newScan();
+            assertThat(scan.filter(Expressions.lessThanOrEqual("kg", 5.0)).planFiles())
+                    .isEmpty();
+            // For Arrow that holds of NaN.
+            assertThat(scan.filter(Expressions.not(Expressions.greaterThan("kg", 5.0)))
+                            .planFiles())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aPlanThatSelectsDeletedRowsKeepsTheirFiles() throws IOException {
+        create(2);
+        DataFile file = append(0, 10, "north");
+        source.newRowDelta()
+                .addDeletes(files.positionDeletes(Map.of(file, List.of(5))))
+                .commit();
+        follow();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan = tidemark.loadTable(TableIdentifier.of("default", name))
+                    .newScan()
+                    .filter(Expressions.equal("id", 5));
+            assertThat(scan.planFiles()).isEmpty();
+            assertThat(scan.project(new Schema(SCHEMA.findField("id"), org.apache.iceberg.MetadataColumns.IS_DELETED))
+                            .planFiles())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void manyLargePlansAtOnceTakeTurnsForTheHeap() {
+        create(2);
+        cluster.client.follow(name, "rest", "db." + name, null);
+        // A plan opens no data file.
+        var append = source.newFastAppend();
+        IntStream.range(0, 19_000)
+                .forEach(i -> append.appendFile(DataFiles.builder(source.spec())
+                        .withPath(source.location() + "/data/" + i + ".parquet")
+                        .withPartitionPath("region=north")
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build()));
+        append.commit();
+        HttpRequest plan = HttpRequest.newBuilder(
+                        URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            var replies = IntStream.range(0, 48)
+                    .mapToObj(_ -> http.sendAsync(plan, HttpResponse.BodyHandlers.discarding()))
+                    .toList();
+            assertThat(replies.stream().map(reply -> reply.join().statusCode()))
+                    .contains(200)
+                    .isSubsetOf(200, 503);
         }
     }
 

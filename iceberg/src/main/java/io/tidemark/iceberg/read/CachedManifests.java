@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -46,15 +47,19 @@ record CachedManifests(NodeContext context, TablePaths follower, TableMetadata m
 
     /** Whether its files fit, and none has deletes, which only Iceberg's own planner can match to them. */
     boolean canPlan(Snapshot snapshot) {
-        long files = snapshot.dataManifests(io).stream()
+        return snapshot.deleteManifests(io).isEmpty()
+                && filesOf(snapshot, io) <= context.cache().budgetBytes() / SHARE_OF_CACHE / bytesPerFile();
+    }
+
+    /** Far too many if a manifest does not say. */
+    static long filesOf(Snapshot snapshot, FileIO io) {
+        return snapshot.dataManifests(io).stream()
                 .mapToLong(manifest -> known(manifest.addedFilesCount()) + known(manifest.existingFilesCount()))
                 .sum();
-        return snapshot.deleteManifests(io).isEmpty()
-                && files <= context.cache().budgetBytes() / SHARE_OF_CACHE / bytesPerFile();
     }
 
     /** Without their statistics. The filter is in the names of the current schema. */
-    List<DataFile> filesFor(Snapshot snapshot, Expression filter, boolean caseSensitive) {
+    Stream<DataFile> filesFor(Snapshot snapshot, Expression filter, boolean caseSensitive) {
         Map<PartitionSpec, ManifestEvaluator> ofManifests = new HashMap<>();
         Map<PartitionSpec, Predicate<DataFile>> ofFiles = new HashMap<>();
         List<ManifestFile> manifests = snapshot.dataManifests(io).stream()
@@ -69,8 +74,7 @@ record CachedManifests(NodeContext context, TablePaths follower, TableMetadata m
                 .filter(file -> ofFiles.computeIfAbsent(
                                 metadata.spec(file.specId()), spec -> mayMatch(spec, filter, caseSensitive))
                         .test(file))
-                .map(DataFile::copyWithoutStats)
-                .toList();
+                .map(DataFile::copyWithoutStats);
     }
 
     private Predicate<DataFile> mayMatch(PartitionSpec spec, Expression filter, boolean caseSensitive) {

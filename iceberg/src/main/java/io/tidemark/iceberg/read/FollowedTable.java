@@ -18,14 +18,15 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -55,6 +56,12 @@ public final class FollowedTable {
     private static final int FILES_PER_PAGE = 20_000;
 
     private static final int FILTER_BYTES_PER_PAGE = 4 << 20;
+
+    /** A plan of more claims its heap. */
+    private static final int FEW_FILES = 512;
+
+    private static final long BYTES_PER_LISTED_FILE = 800;
+    private static final long BYTES_PER_SENT_FILE = 2_500;
 
     private static final List<String> PLACES_TO_WRITE = List.of(
             TableProperties.WRITE_DATA_LOCATION,
@@ -281,8 +288,8 @@ public final class FollowedTable {
 
     private List<Planned> tasks(JsonNode request, long snapshotId, Planning planning, Predicate<String> inShare) {
         boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
-        Expression filter =
-                Json.read("filter", () -> Expressions.rewriteNot(ExpressionParser.fromJson(filterOf(request))));
+        Expression sent = Json.read("filter", () -> ExpressionParser.fromJson(filterOf(request)));
+        Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
         TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
                 .caseSensitive(caseSensitive);
         SourceFilter meant = new SourceFilter(
@@ -293,21 +300,28 @@ public final class FollowedTable {
                 planning.dialect(),
                 hiddenFrom(planning.dialect(), request, List.of()).hasAll());
         Expression certain = meant.certain(filter);
-        IndexedSnapshot indexed = isBoundAsNow()
+        // The indexes get negations as they were sent, and narrow nothing by them: NOT (x > 5) may hold for NaN.
+        IndexedSnapshot indexed = isBoundAsNow() && !new PlanRequest(request).wantsDeadRows(scan.schema())
                 ? IndexedSnapshot.of(
                                 planning,
                                 sources,
                                 server,
                                 state,
-                                new IndexedSnapshot.Query(request, snapshotId, scan.schema(), filter, certain))
+                                new IndexedSnapshot.Query(
+                                        request, snapshotId, scan.schema(), filter, meant.certain(sent)))
                         .orElse(null)
                 : null;
         Predicate<DataFile> inPartition = meant.ofPartitions(certain);
         Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
                 && inPartition.test(task.file())
                 && (indexed == null || indexed.mayMatch(task.file()));
-        List<Planned> tasks = Json.read(
-                "plan request", () -> ofSource(planning.context(), request, scan, meant.forPruning(certain), mayMatch));
+        List<Planned> tasks = withRoom(
+                planning,
+                request,
+                scan,
+                most -> Json.read(
+                        "plan request",
+                        () -> ofSource(planning.context(), request, scan, meant.forPruning(certain), mayMatch, most)));
         if (indexed != null) {
             List<DataFile> files = tasks.stream().map(Planned::file).toList();
             indexed.keepOnly(files);
@@ -320,6 +334,19 @@ public final class FollowedTable {
             indexed.dropDeadMatches();
         }
         return tasks.stream().filter(mayMatch).toList();
+    }
+
+    /** A plan that proves large starts again once there is room for all that it may need, so that it holds nothing while it waits. */
+    private List<Planned> withRoom(
+            Planning planning, JsonNode request, TableScan scan, IntFunction<List<Planned>> upTo) {
+        List<Planned> first = upTo.apply(FEW_FILES + 1);
+        if (first.size() <= FEW_FILES) {
+            return first;
+        }
+        long files = CachedManifests.filesOf(scan.snapshot(), sources.io())
+                / request.path("shares").asLong();
+        planning.memory().accept(files * BYTES_PER_LISTED_FILE + Math.min(files, FILES_PER_PAGE) * BYTES_PER_SENT_FILE);
+        return upTo.apply(Integer.MAX_VALUE);
     }
 
     /** After a change of the name mapping, the indexes hold other values until the table has caught up. */
@@ -341,28 +368,32 @@ public final class FollowedTable {
     }
 
     private List<Planned> ofSource(
-            NodeContext context, JsonNode request, TableScan scan, Expression filter, Predicate<Planned> mayMatch) {
+            NodeContext context,
+            JsonNode request,
+            TableScan scan,
+            Expression filter,
+            Predicate<Planned> mayMatch,
+            int most) {
         CachedManifests cached = new CachedManifests(context, state.paths(), metadata, sources.io());
         TableScan filtered = scan.filter(filter);
         if (request.hasNonNull("stats-fields")) {
             filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
         } else if (scan.schema().schemaId() == metadata.currentSchemaId() && cached.canPlan(scan.snapshot())) {
-            return cached.filesFor(scan.snapshot(), filter, scan.isCaseSensitive()).stream()
+            return cached.filesFor(scan.snapshot(), filter, scan.isCaseSensitive())
                     .map(file -> new Planned(file, List.of(), false))
                     .filter(mayMatch)
+                    .limit(most)
                     .toList();
         }
-        List<Planned> tasks = new ArrayList<>();
         try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
-            CloseableIterable.filter(
-                            CloseableIterable.transform(
-                                    planned, task -> new Planned(task.file(), task.deletes(), false)),
-                            mayMatch)
-                    .forEach(tasks::add);
+            return StreamSupport.stream(planned.spliterator(), false)
+                    .map(task -> new Planned(task.file(), task.deletes(), false))
+                    .filter(mayMatch)
+                    .limit(most)
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return tasks;
     }
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */

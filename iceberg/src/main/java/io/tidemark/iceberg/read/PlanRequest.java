@@ -6,6 +6,8 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Schema;
 
 /** Which columns a request for a plan uses. */
 record PlanRequest(JsonNode json) {
@@ -28,6 +30,15 @@ record PlanRequest(JsonNode json) {
     /** For a metadata column, which no wildcard selects. */
     boolean names(String column) {
         return json.path("select").valueStream().anyMatch(name -> name.asText().startsWith(column));
+    }
+
+    /** Spark then also gives the rows that are deleted, of which an index says nothing. */
+    boolean wantsDeadRows(Schema table) {
+        String column = MetadataColumns.IS_DELETED.name();
+        return table.findField(column) == null
+                && json.path("select")
+                        .valueStream()
+                        .anyMatch(name -> name.asText().equals(column));
     }
 
     boolean filtersOn(Column column) {

@@ -2,12 +2,18 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.plan.RowFiles;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to plan for one client.
  *
  * @param rowFiles null if it must be given the table's own files
+ * @param memory claims that many bytes of the heap until the reply has been sent
  */
 public record Planning(
-        NodeContext context, Dialect dialect, @Nullable RowFiles rowFiles, EarlySettling earlySettling) {}
+        NodeContext context,
+        Dialect dialect,
+        @Nullable RowFiles rowFiles,
+        EarlySettling earlySettling,
+        LongConsumer memory) {}

@@ -65,8 +65,10 @@ public final class ScanPlanner {
     private ObjectNode plan(CatalogTable table, Snapshot snapshot, JsonNode request, Expression filter) {
         long at = table.lastInstantOf(snapshot);
         JsonNode residual = dialect.residual(table.iceberg().icebergSchema(), request);
-        Selection selection =
-                new FileSelector(table, at, new PlanRequest(request).caseSensitive()).select(filter, null);
+        PlanRequest asked = new PlanRequest(request);
+        Selection selection = asked.wantsDeadRows(table.iceberg().icebergSchema())
+                ? null
+                : new FileSelector(table, at, asked.caseSensitive()).select(filter, null);
         if (selection == null || selection.rows() > Selection.FEW_ROWS) {
             earlySettling.afterLargePlan(table.state());
         }

@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.ThreadPools;
@@ -55,7 +56,8 @@ public final class IcebergCatalog {
             Dialect dialect,
             boolean deletesAfter503,
             byte[] body,
-            Caller caller) {
+            Caller caller,
+            LongConsumer memory) {
         String table() {
             return id.table();
         }
@@ -122,6 +124,7 @@ public final class IcebergCatalog {
     /**
      * @param path what follows {@code /iceberg}, not decoded
      * @param headers by name in lower case
+     * @param memory claims that many bytes of the heap until the reply has been sent, or throws
      */
     public Reply handle(
             String method,
@@ -129,7 +132,8 @@ public final class IcebergCatalog {
             Map<String, String> query,
             Map<String, String> headers,
             byte[] body,
-            Caller caller) {
+            Caller caller,
+            LongConsumer memory) {
         try {
             Call call = new Call(
                     new Identifier(Identifier.DEFAULT_NAMESPACE, ""),
@@ -138,7 +142,8 @@ public final class IcebergCatalog {
                     ClientKind.dialectOf(headers),
                     ClientKind.deletesFilesAfter503(headers),
                     body,
-                    caller);
+                    caller,
+                    memory);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client, call.dialect);
                 case "POST /imports" -> Reply.ofOwnRoute(() -> importTable(call));
@@ -191,7 +196,15 @@ public final class IcebergCatalog {
                 .map(routes::get)
                 .map(route -> inIcebergTerms(
                         route,
-                        new Call(id, call.query, client, call.dialect, call.deletesAfter503, call.body, call.caller)))
+                        new Call(
+                                id,
+                                call.query,
+                                client,
+                                call.dialect,
+                                call.deletesAfter503,
+                                call.body,
+                                call.caller,
+                                call.memory)))
                 .orElseGet(() -> unsupported(method, path));
     }
 
@@ -256,7 +269,8 @@ public final class IcebergCatalog {
     }
 
     private Planning planning(Call call) {
-        return new Planning(context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles, earlySettling);
+        return new Planning(
+                context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles, earlySettling, call.memory);
     }
 
     private Optional<FollowedTable> followed(String table) {

@@ -174,7 +174,8 @@ class IcebergCatalogTest {
     }
 
     private Reply get(String path, Map<String, String> query, String release) {
-        return catalog.handle("GET", path, query, Map.of("x-client-version", release), new byte[0], Caller.PRESENT);
+        return catalog.handle(
+                "GET", path, query, Map.of("x-client-version", release), new byte[0], Caller.PRESENT, _ -> {});
     }
 
     private Reply post(String path, String json) {
@@ -184,6 +185,7 @@ class IcebergCatalogTest {
                 Map.of(),
                 Map.of(),
                 json.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
-                Caller.PRESENT);
+                Caller.PRESENT,
+                _ -> {});
     }
 }

@@ -9,6 +9,7 @@ import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Pool;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
 import java.io.IOException;
@@ -42,7 +43,13 @@ public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLaten
         long startMillis = clock.nowMillis();
         long startNanos = clock.nanoTime();
         Reply reply = catalog.handle(
-                exchange.method(), path, exchange.query(), exchange.headers(), body, new HttpCaller(exchange));
+                exchange.method(),
+                path,
+                exchange.query(),
+                exchange.headers(),
+                body,
+                new HttpCaller(exchange),
+                bytes -> exchange.awaitMemory(Pool.PLANS, bytes));
         if (reply.status() == 200) {
             catalog.committedTo(exchange.method(), path)
                     .ifPresent(table -> latencies.record(table, startMillis, clock.since(startNanos)));

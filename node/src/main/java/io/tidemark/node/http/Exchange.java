@@ -161,6 +161,11 @@ public final class Exchange {
         ticket.reserve(pool, bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
     }
 
+    /** As {@link #reserveMemory}, but it waits long, for clients that do not repeat a request. */
+    public void awaitMemory(Pool pool, long bytes) {
+        ticket.reserve(pool, bytes, PATIENCE_ONCE_BEGUN);
+    }
+
     public long sizeOf(Pool pool) {
         return ticket.sizeOf(pool);
     }

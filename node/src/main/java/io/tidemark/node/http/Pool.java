@@ -14,6 +14,8 @@ public enum Pool {
     SEARCHES(2),
     /** Scans, and lookups with large answers. */
     LARGE_READS(2),
+    /** Iceberg plans of many files of a followed table. */
+    PLANS(2),
     /** Takes over what a request holds of another pool, when that is wanted and the request is waiting for its client. */
     SLOW_CLIENTS(2);
 
