@@ -1,6 +1,8 @@
 package io.tidemark.iceberg.write;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.Lookahead;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.parquet.Binding;
@@ -10,10 +12,12 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RowSize;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.PositionDeletes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -31,6 +36,13 @@ final class KeyDeletes {
     private static final int PARALLEL_FILES = 4;
     private static final long MOST_HELD_BYTES = 64 << 20;
     private static final int BYTES_BESIDE_A_KEY = 200;
+
+    private static final long LEAST_PART_BYTES = 2 << 20;
+    private static final long MOST_PART_BYTES = Math.clamp(HeapGate.CAPACITY / 2, LEAST_PART_BYTES, 256 << 20);
+    private static final long READ_BUFFER_BYTES = 32 << 20;
+
+    /** A key is in its block, in the sealed key set and in the part's object, and a growing array may double it. */
+    private static final int COPIES_OF_A_KEY = 4;
 
     @FunctionalInterface
     private interface KeyVisitor {
@@ -56,22 +68,36 @@ final class KeyDeletes {
 
     /** The parts that go before the data files: equality deletes spare the rows of their own commit. */
     List<String> before() {
-        return context.scheduler().map(ofKind(FileContent.EQUALITY_DELETES), PARALLEL_FILES, file -> {
-            if (!Set.copyOf(file.equalityFieldIds())
-                    .equals(Set.copyOf(table.schema().key()))) {
-                throw Updates.refuse(
-                        "delete by other columns than the key's",
-                        "make the writer's equality fields "
-                                + keyColumns.stream().map(Column::name).toList());
-            }
-            ParquetSource keys = parquet.inspect(
-                    files.io().locate(file.location()), new Schema(keyColumns, List.of()), Binding.BY_FIELD_ID);
-            return write(parquet.open(keys).rows(keyColumns));
-        });
+        return context
+                .scheduler()
+                .map(ofKind(FileContent.EQUALITY_DELETES), PARALLEL_FILES, file -> {
+                    if (!Set.copyOf(file.equalityFieldIds())
+                            .equals(Set.copyOf(table.schema().key()))) {
+                        throw Updates.refuse(
+                                "delete by other columns than the key's",
+                                "make the writer's equality fields "
+                                        + keyColumns.stream().map(Column::name).toList());
+                    }
+                    ParquetSource keys = parquet.inspect(
+                            files.io().locate(file.location()), new Schema(keyColumns, List.of()), Binding.BY_FIELD_ID);
+                    // Only a guess, so that small files need no turn. Keys that take more make more parts.
+                    long partBytes = Math.clamp(
+                            COPIES_OF_A_KEY * keys.size() + (long) BYTES_BESIDE_A_KEY * keys.rows(),
+                            LEAST_PART_BYTES,
+                            MOST_PART_BYTES);
+                    return HeapGate.during(
+                            context.scheduler(),
+                            partBytes + Math.min(keys.size(), READ_BUFFER_BYTES),
+                            "the deleted keys of " + file.location(),
+                            () -> write(parquet.open(keys).rows(keyColumns), partBytes));
+                })
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     /**
-     * The part that goes after the data files, if any. A deleted row whose key comes again is superseded anyway, so it holds
+     * The parts that go after the data files. A deleted row whose key comes again is superseded anyway, so they hold
      * only the keys whose last row is deleted.
      */
     List<String> after(List<ParquetSource> data) {
@@ -88,7 +114,7 @@ final class KeyDeletes {
                 throw Updates.refuse("delete a key's last row and keep an earlier one", "the last row of a key wins");
             }
         });
-        return List.of(write(endingDeleted.values().iterator()));
+        return write(endingDeleted.values().iterator(), MOST_PART_BYTES);
     }
 
     private void follow(ByteBuffer encoded, Object[] key, boolean deleted) {
@@ -138,7 +164,29 @@ final class KeyDeletes {
         return files.deletes().stream().filter(file -> file.content() == kind).toList();
     }
 
-    private String write(Iterator<Object[]> keys) {
-        return new PartWriter(context.store(), context.scheduler()).write(table, PartKind.DELETES, keys);
+    /** Unlike an upload, the keys may be any number, since an Iceberg writer cannot be told to split its files. */
+    private List<String> write(Iterator<Object[]> keys, long partBytes) {
+        PartWriter writer = new PartWriter(context.store(), context.scheduler());
+        List<String> parts = new ArrayList<>();
+        do {
+            parts.add(writer.write(table, PartKind.DELETES, nextPart(keys, partBytes)));
+        } while (keys.hasNext());
+        return parts;
+    }
+
+    private static Iterator<Object[]> nextPart(Iterator<Object[]> keys, long partBytes) {
+        return new Lookahead<>() {
+            private long bytes;
+
+            @Override
+            protected Object @Nullable [] read() {
+                if (bytes >= partBytes || !keys.hasNext()) {
+                    return null;
+                }
+                Object[] key = keys.next();
+                bytes += COPIES_OF_A_KEY * RowSize.of(key);
+                return key;
+            }
+        };
     }
 }
