@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.index.IndexJobs;
+import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
@@ -99,9 +100,9 @@ public final class Cleanup {
 
     private boolean hasOverdueRun(TableState state, Index index) {
         return index.coverage().runs().values().stream()
-                .anyMatch(stored -> Effort.BACKGROUND.mustErase(term, stored.timeMillis())
-                        && stored.run().retaining(state::retains).coveredRowCount()
-                                < stored.run().rows());
+                .anyMatch(stored -> stored.run().retaining(state::retains).coveredRowCount()
+                                < stored.run().rows()
+                        && Effort.BACKGROUND.mustErase(term, RunUpkeep.erasureBegins(state, index.id(), stored)));
     }
 
     private static Predicate<String> garbageOf(TableState state) {

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -126,6 +127,18 @@ public final class RunUpkeep {
         return index.coverage().runs().values().stream().anyMatch(stored -> deadRows(state, stored.run()) > 0);
     }
 
+    /**
+     * The time from which a run's period of erasure counts. A backfill keeps the entries of files that expire after they were
+     * sorted, and may end days later, so its runs count from the plan.
+     */
+    public static long erasureBegins(TableState state, long indexId, StoredRun stored) {
+        boolean ofBackfill = stored.run().shards().stream()
+                .anyMatch(shard -> state.paths().pinOf(shard.slice().location()).equals(OptionalLong.of(indexId)));
+        return ofBackfill && state.indexes().get(indexId) instanceof Index built
+                ? built.plan().timeMillis()
+                : stored.timeMillis();
+    }
+
     private static long deadRows(TableState state, Run run) {
         // A run that is newer than the state may cover files that the state has not heard of.
         return run.rows()
@@ -142,7 +155,7 @@ public final class RunUpkeep {
         boolean wasteful = deadRows == run.rows()
                 || (deadRows * 2 >= run.rows()
                         && (effort != Effort.BACKGROUND || prospectOf(stored, state) != Prospect.GONE));
-        return deadRows > 0 && (cheap || effort.mustErase(term, stored.timeMillis()) || wasteful);
+        return deadRows > 0 && (cheap || effort.mustErase(term, erasureBegins(state, index.id(), stored)) || wasteful);
     }
 
     private Prospect prospectOf(StoredRun stored, TableState state) {
