@@ -57,7 +57,7 @@ final class Mutations {
                     "follower-boundary",
                     "Followers check the boundary before they trust a slot or its absence",
                     "Follow without that check",
-                    new Edit("Timeline", "!log.trusts(reached.slot() + 1)", "false")),
+                    new Edit("Timeline", "if (!log.trusts(reached.slot() + 1))", "if (false)")),
             new Mutation(
                     "single-boundary",
                     "Boundaries are immutable, and the highest counts",
