@@ -9,3 +9,6 @@
 **What remains** (`known-bugs/operator/51`). A run of over 4 million rows is not discarded, since each lookup in the range [would read the whole table](repairing-and-resuming-large-runs.md). Those fail until the shard is rebuilt.
 
 **Test.** `DamageTest.theLookupThatMeetsASmallDamagedRunIsAnsweredFromTheData` in `node`.
+
+**A regression.** The first version let `index verify` go on in the same way, so it called an index exact whose run it had just found lost. `LargeVerificationTest.aCacheDoesNotStandInForALostRun` showed that in the full test run.
+Now only readers of rows go on. `TableReaderTest.aLostRunIsAnErrorOnceAndThenDebt` stated the old error. Its successor, `aLostRunIsReportedAndItsFileScannedAsDebt`, asks for the scan's rows at once, and for the run to be gone.

@@ -21,6 +21,15 @@ public final class Recovery {
 
     /** Returns a state to go on with. Throws {@code expired} if the instant is gone, or the damage if it is real. */
     TableState after(DamagedObjectException damage, TableState used, long instant) {
+        return after(damage, used, instant, false);
+    }
+
+    /** For a reader that wants only rows, and so can do without a run. A verification must tell of its loss. */
+    TableState forRowsAfter(DamagedObjectException damage, TableState used, long instant) {
+        return after(damage, used, instant, true);
+    }
+
+    private TableState after(DamagedObjectException damage, TableState used, long instant, boolean debtWillDo) {
         source.explainLostFile(damage.location());
         TableState fresh = source.fresh();
         fresh.checkReadable(instant);
@@ -29,7 +38,7 @@ public final class Recovery {
                 || holdsRowsIn(fresh, location)
                 || !runsIn(fresh, location).isEmpty()) {
             reportRuns(fresh, location);
-            if (!runsIn(fresh, location).isEmpty() && !holdsRowsIn(fresh, location)) {
+            if (debtWillDo && !runsIn(fresh, location).isEmpty() && !holdsRowsIn(fresh, location)) {
                 // A small run has been discarded by now, and its files are debt, which the reader scans.
                 TableState later = source.fresh();
                 if (runsIn(later, location).isEmpty()) {

@@ -186,7 +186,7 @@ final class ResumingRows extends Lookahead<Row> {
                 if (attempt == MAX_ATTEMPTS) {
                     throw damage;
                 }
-                state = recovery.after(damage, state, start.instant());
+                state = recovery.forRowsAfter(damage, state, start.instant());
                 startAgain(room.frugal());
             } catch (TidemarkException e) {
                 recovery.noteFailure(e);

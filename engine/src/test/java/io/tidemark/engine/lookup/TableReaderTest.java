@@ -4,7 +4,6 @@ import static io.tidemark.engine.lookup.ReadOptions.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.HandDrivenTable.Batch;
@@ -127,7 +126,7 @@ class TableReaderTest {
     }
 
     @Test
-    void aLostRunIsAnErrorOnceAndThenDebt() {
+    void aLostRunIsReportedAndItsFileScannedAsDebt() {
         table.upsert(rows(0, 10, "A"));
         String run = table.fresh()
                 .index("by_postcode")
@@ -140,9 +139,10 @@ class TableReaderTest {
                 .slice()
                 .location();
         table.store.delete(List.of(run));
-        assertThatThrownBy(() -> drain(postcode("A", LATEST)))
-                .isInstanceOf(DamagedObjectException.class)
-                .hasMessageContaining(run);
+        Answer first = postcode("A", LATEST);
+        assertThat(drain(first)).hasSize(10).usingRecursiveComparison().isEqualTo(drain(reader.scan(LATEST)));
+        assertThat(first.stats().filesScanned()).isEqualTo(1);
+        assertThat(table.fresh().index("by_postcode").coverage().runs()).isEmpty();
         Answer again = postcode("A", LATEST);
         assertThat(drain(again)).hasSize(10);
         assertThat(again.stats().filesScanned()).isEqualTo(1);
