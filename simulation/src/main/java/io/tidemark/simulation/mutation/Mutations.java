@@ -15,6 +15,8 @@ final class Mutations {
             "payer.payAll(job);",
             "long cut = job.pin(); if (passes(new IndexReadied(index.id(), cut))) return; payer.payAll(job);");
 
+    private static final Edit UNCONFIRMED_DAMAGE = new Edit("BuildFailures", "confirm(file, damage))", "fail(damage))");
+
     private static final List<Mutation> TIMELINE = List.of(
             new Mutation(
                     "batch-state",
@@ -256,10 +258,11 @@ final class Mutations {
                             "int place = placeInLine(seat, nowNanos);",
                             "if (!failures.isEmpty()) return failures.containsKey(seat); int place = 0;")),
             new Mutation(
-                    "second-look",
-                    "The server looks for itself at what a worker calls missing",
-                    "Take the workers' word",
-                    new Edit("MissingFileCheck", "failure == null ||", "failure == null || store != null ||")),
+                            "second-look",
+                            "The server looks for itself at what a worker calls missing",
+                            "Let builds believe a task's failure, with no stale mounts; take the workers' word",
+                            new Edit("MissingFileCheck", "failure == null ||", "failure == null || store != null ||"))
+                    .after(UNCONFIRMED_DAMAGE, new Edit("RandomRun", "Oddity.STALE_MOUNT,", "Oddity.BLIND,")),
             new Mutation(
                     "foreign-worker",
                     "A node deals only with those whose new proof it finds in its own store",
@@ -274,7 +277,7 @@ final class Mutations {
                     "confirmed-damage",
                     "A build fails on a data file only if the sequencer cannot read it either",
                     "Take the workers' word",
-                    new Edit("BuildFailures", "confirm(file, damage))", "fail(damage))")));
+                    UNCONFIRMED_DAMAGE));
 
     static final List<Mutation> ALL = Stream.of(
                     TIMELINE,
