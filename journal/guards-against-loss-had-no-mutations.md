@@ -19,7 +19,7 @@ Taking out the rule for [a slot that was put back](a-deposed-sequencers-slot-was
 With the fence lost, a deposed sequencer that merely wakes finds the damage by reading, and `clean` trims the hole away. Only a put that was under way shows the rule.
 Our repairer also failed seed 649 by taking a refusal for wrong, though the table had been dropped under it.
 
-**Older mutations.** Newer guards hide the removal of `writer-boundary` and `covered-old-writer`, and overlap with `writer-checkpoint`, so these first take those guards out. The groundwork of `ended-pin` gave a refusal that no request may get, and now gives `unavailable`.
+**Older mutations.** Newer guards hide the removal of `writer-boundary` and `covered-old-writer`, and overlap with `writer-checkpoint` and `second-look`, so these first take those guards out. The groundwork of `ended-pin` gave a refusal that no request may get, and now gives `unavailable`.
 
 **Still without a mutation.** Kept drops, staged creations, the owners of further stores, the checks of S3's replies, and the giving up of objects that are really lost.
 
