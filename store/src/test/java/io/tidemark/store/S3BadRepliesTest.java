@@ -292,6 +292,18 @@ class S3BadRepliesTest {
         assertThatThrownBy(() -> store.get("key")).matches(S3Errors::mayPass);
     }
 
+    @Test
+    void aGateways404MayPassButAMissingBucketDoesNot() {
+        for (String body : List.of("", "404 page not found")) {
+            play(xml(404, body));
+            assertThatThrownBy(() -> store.get("key")).matches(S3Errors::mayPass);
+            assertThatThrownBy(() -> store.list("a/", 1)).matches(S3Errors::mayPass);
+            assertThatThrownBy(() -> store.put("key", new byte[1])).matches(S3Errors::mayPass);
+        }
+        play(xml(404, "<Error><Code>NoSuchBucket</Code></Error>"));
+        assertThatThrownBy(() -> store.get("key")).matches(failure -> !S3Errors.mayPass(failure));
+    }
+
     private void play(Reply... replies) {
         script.clear();
         requests.clear();

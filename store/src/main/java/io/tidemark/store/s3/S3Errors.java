@@ -50,6 +50,7 @@ public final class S3Errors {
                 return reply.isThrottlingException()
                         || reply.statusCode() >= 500
                         || hasTimedOut(reply)
+                        || hasNoRoute(reply)
                         || isOverQuota(reply)
                         || (reply instanceof S3Exception s3 && isKmsBusy(s3));
             }
@@ -60,6 +61,13 @@ public final class S3Errors {
             unreachable |= cause instanceof IOException || cause instanceof RetryableException;
         }
         return fromSdk && unreachable;
+    }
+
+    /** A gateway says this while it has no store behind it. The store's own 404 has a code. */
+    private static boolean hasNoRoute(SdkServiceException reply) {
+        return reply.statusCode() == 404
+                && reply instanceof S3Exception s3
+                && codeOf(s3).isEmpty();
     }
 
     private static boolean hasTimedOut(SdkServiceException reply) {
