@@ -1,14 +1,15 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -22,7 +23,7 @@ public final class Spool implements AutoCloseable {
 
     private final Path folder;
 
-    /** Removes what a crash left behind, which may hold personal data. */
+    /** Removes what a crash of an earlier release left behind, which may hold personal data. */
     public Spool(Optional<Path> nodeDir) {
         try {
             folder = nodeDir.isPresent()
@@ -39,10 +40,13 @@ public final class Spool implements AutoCloseable {
         try {
             // Anyone may empty the node's folder at any time.
             Path file = Files.createTempFile(PrivateFiles.createFolders(folder), "upload-", ".parquet");
-            try (ObjectStore store = new FolderStore(folder);
-                    OutputStream output = Files.newOutputStream(file)) {
-                input.transferTo(output);
-                return use.apply(store, file.getFileName().toString());
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                // With no name the rows end with the process, also in a temporary folder that no later node looks at.
+                Files.deleteIfExists(file);
+                input.transferTo(Channels.newOutputStream(channel));
+                return use.apply(
+                        new SpooledFile(channel, channel.size()),
+                        file.getFileName().toString());
             } finally {
                 Files.deleteIfExists(file);
             }
