@@ -31,7 +31,7 @@ public record LivenessRepair(Term term) {
         TableState state = term.confirmedState();
         List<DamagedObjectException> damaged = new LivenessObjects(state)
                 .damaged(term.node(), term.readFaults()).stream()
-                        .filter(damage -> !new LostKeys(term).remake(damage.location()))
+                        .filter(damage -> !new LostKeys(term).mend(damage.location()))
                         .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
         // An object that the store only fails to give may come back, but the instants that a new vector expires do not.

@@ -79,6 +79,18 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
         return Objects.requireNonNull(remade.get()).isPresent();
     }
 
+    /** As {@link #remake}, but also true if upkeep or another repair has just made the key set again. */
+    boolean mend(String location) {
+        if (remake(location)) {
+            return true;
+        }
+        TableState state = term.state();
+        ReadLiveness read = new LivenessObjects(state).reads().get(location);
+        return read != null
+                && filesOf(state, location).findAny().isPresent()
+                && damageOf(state, location, () -> read.run(term.node())).isEmpty();
+    }
+
     /** The files whose rows have their keys in this object. */
     Stream<DataFile> filesOf(TableState state, String location) {
         return new LivenessObjects(state)

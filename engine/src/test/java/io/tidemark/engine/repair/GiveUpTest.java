@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -28,16 +29,30 @@ import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.Retention;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class GiveUpTest {
     private final SystemScheduler scheduler = new SystemScheduler();
-    private final ObjectStore store = new MemoryStore();
+    private volatile Runnable afterMiss = () -> {};
+    private final ObjectStore store = new ForwardingStore(new MemoryStore()) {
+        @Override
+        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+            try {
+                super.read(slice, etag, target, targetOffset);
+            } catch (MissingObjectException missing) {
+                afterMiss.run();
+                throw missing;
+            }
+        }
+    };
     private final AtomicInteger lowestLevel = new AtomicInteger(2);
     private final Server server = new Server(
             node((_, message, _) -> message), "server", new ImportPolicy(List.of(), List.of()), new Membership() {
@@ -93,6 +108,17 @@ class GiveUpTest {
         new Recovery(server.reader("t").source()).reportRuns(server.table("t"), file);
 
         assertThat(server.execute("t", scrub)).isOne();
+    }
+
+    @Test
+    void aKeySetThatIsMadeAgainDuringARepairIsNotReported() {
+        String keys = commitOne(PartKind.ROWS, ".part");
+        byte[] bytes = store.get(keys);
+        store.delete(List.of(keys));
+        afterMiss = () -> store.putIfAbsent(keys, bytes);
+        Command mend = leader -> new LivenessRepair(leader.term()).mend().size();
+
+        assertThat(server.execute("t", mend)).isZero();
     }
 
     /** Returns the object with that ending. */
