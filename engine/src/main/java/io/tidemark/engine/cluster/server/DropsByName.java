@@ -35,7 +35,7 @@ public final class DropsByName {
     /** Returns whether it has. */
     static boolean deleteUnlessKept(NodeContext node, Timeline dropped, Supplier<Duration> keptFor) {
         TableState state = dropped.known().state();
-        new ForerunnerRequests(node).forgetIfOld(state);
+        new ForerunnerRequests(node).save(state);
         boolean released = new KeptDrops(node.store()).release(state, keptFor);
         if (released) {
             new DroppedTableObjects(node.store(), dropped).delete();

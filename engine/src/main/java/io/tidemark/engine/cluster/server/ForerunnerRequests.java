@@ -22,10 +22,10 @@ import java.util.OptionalLong;
 import org.pcollections.TreePMap;
 
 /**
- * The request ids of a dropped table, which outlive it by a day. A commit of files names no table, so a late copy of one could
+ * The request ids of a dropped table, which outlive it by a day or two. A commit of files names no table, so a late copy of one could
  * replace rows in the next table of the name.
  *
- * <pre>catalog/@requests/NAME/ID-MILLIS = envelope("TMFR", 1, smile(ledger)), of use until that time
+ * <pre>catalog/@requests/NAME/ID-INSTANT-MILLIS = envelope("TMFR", 1, smile(ledger)), kept at least until that time
  * catalog/@requests/NAME/ID-DIGEST.verdict-MILLIS = envelope("TMFV", 1, 1 if the table of this id lets that request in, else 0)</pre>
  */
 record ForerunnerRequests(NodeContext node) {
@@ -34,17 +34,19 @@ record ForerunnerRequests(NodeContext node) {
     private static final Envelope VERDICT_FORMAT = new Envelope("TMFV", 1);
     private static final String VERDICT = ".verdict-";
 
-    /** Servers come back to a dropped table for nearly two days. */
     private static final Duration KEPT = Duration.ofDays(1);
 
     private record Saved(String location, Ledger ledger, int bytes) {}
 
     private record Key(TablePaths origin) implements CacheKey {}
 
-    /** Call it before the drop. */
+    /** Call it before the drop, which an older server may empty at once, and after it, for the commits in between. */
     void save(TableState table) {
         Ledger ledger = table.ledger();
-        if (table.following() == null && !ledger.takenIn().buckets().isEmpty()) {
+        String prefix = prefix(table) + table.instant() + "-";
+        if (table.following() == null
+                && !ledger.takenIn().buckets().isEmpty()
+                && saved(table.name()).stream().noneMatch(location -> location.startsWith(prefix))) {
             Ledger requests = new Ledger(
                     ledger.recent(),
                     new Receipts(TreePMap.empty()),
@@ -52,15 +54,31 @@ record ForerunnerRequests(NodeContext node) {
                     TreePMap.empty(),
                     ledger.writers());
             long until = node.scheduler().nowMillis() + KEPT.toMillis();
-            node.store().putIfAbsent(prefix(table) + until, FORMAT.seal(Smile.write(requests)));
+            node.store().putIfAbsent(prefix + until, FORMAT.seal(Smile.write(requests)));
         }
     }
 
-    void forgetIfOld(TableState dropped) {
-        List<String> old = saved(dropped.name()).stream().filter(this::isOld).toList();
-        if (!old.isEmpty()) {
-            node.store().delete(old);
+    /**
+     * Only for the last visit of a dropped table, so that one clock that is ahead cannot end the guard. It also deletes
+     * what earlier tables of the name left. Returns false if it is too early.
+     */
+    boolean forgetIfOld(TableState dropped) {
+        List<String> all = saved(dropped.name());
+        OptionalLong last = all.stream()
+                .filter(location -> location.startsWith(prefix(dropped)) && !location.contains(VERDICT))
+                .mapToLong(ForerunnerRequests::until)
+                .max();
+        if (last.isEmpty()) {
+            return true;
         }
+        if (last.getAsLong() > node.scheduler().nowMillis()) {
+            return false;
+        }
+        node.store()
+                .delete(all.stream()
+                        .filter(location -> until(location) <= last.getAsLong())
+                        .toList());
+        return true;
     }
 
     /** A job that loads the new table as it did the old one passes: it writes first, or has reused another id already. */
@@ -68,11 +86,10 @@ record ForerunnerRequests(NodeContext node) {
         if (!table.known().schema().keyed()) {
             return;
         }
-        List<Saved> earlier = before(table.known()).stream()
-                .filter(saved -> !isOld(saved.location()))
-                .toList();
+        List<Saved> earlier = before(table.known());
         OptionalLong knownUntil = earlier.stream()
                 .filter(saved -> knows(saved.ledger(), requestId))
+                .filter(saved -> node.store().stat(saved.location()).isPresent())
                 .mapToLong(saved -> until(saved.location()))
                 .max();
         if (knownUntil.isEmpty()) {
@@ -106,7 +123,7 @@ record ForerunnerRequests(NodeContext node) {
                 .get(
                         new Key(table.paths()),
                         () -> saved(table.name()).stream()
-                                .filter(location -> !location.startsWith(prefix(table)) && !isOld(location))
+                                .filter(location -> !location.startsWith(prefix(table)))
                                 .filter(location -> !location.contains(VERDICT))
                                 .flatMap(location -> read(location).stream())
                                 .toList(),
@@ -128,10 +145,6 @@ record ForerunnerRequests(NodeContext node) {
         } catch (MissingObjectException forgotten) {
             return Optional.empty();
         }
-    }
-
-    private boolean isOld(String location) {
-        return until(location) <= node.scheduler().nowMillis();
     }
 
     private static long until(String location) {
