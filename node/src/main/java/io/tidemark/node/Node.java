@@ -225,7 +225,10 @@ public final class Node implements AutoCloseable {
             // Not at once, since its first round may have a long listing.
             scheduler.after(
                     Duration.ofMinutes(1),
-                    () -> serving.repeat("Cleaning staged tables", StagedTables.BETWEEN_ROUNDS, staged::round));
+                    () -> serving.repeat(
+                            "Cleaning staged tables",
+                            StagedTables.BETWEEN_ROUNDS,
+                            () -> staged.round().forEach(server::dropIfNameIsTaken)));
             onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;

@@ -14,11 +14,13 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,8 +88,8 @@ public final class StagedTables {
                 .map(id -> new TablePaths(id).incoming());
     }
 
-    /** For one thread at a time. */
-    public void round() {
+    /** For one thread at a time. Returns the creations that are too old, and were committed but have no name. */
+    public List<TableState> round() {
         if (searchedNanos.isEmpty()
                 || scheduler.since(searchedNanos.getAsLong()).compareTo(BETWEEN_SEARCHES) >= 0) {
             search();
@@ -96,6 +98,7 @@ public final class StagedTables {
         Set<String> live = entries.isEmpty() ? Set.of() : liveIds();
         long passedSeconds = scheduler.since(seenNanos).toSeconds();
         Set<Entry> seen = new HashSet<>();
+        List<TableState> unnamed = new ArrayList<>();
         entries.stream().collect(Collectors.groupingBy(Entry::id)).forEach((id, ofOne) -> {
             Entry oldest = Collections.max(ofOne, Comparator.comparingLong(Entry::seconds));
             Entry aged =
@@ -103,6 +106,11 @@ public final class StagedTables {
             if (!live.contains(id)) {
                 if (aged.seconds >= LONGEST_STAGE.toSeconds()) {
                     giveUp(id);
+                    undropped(id).ifPresent(table -> {
+                        // The entry stays, so that purges go on naming the files.
+                        seen.add(oldest.seconds >= LONGEST_STAGE.toSeconds() ? oldest : enter(aged));
+                        unnamed.add(table);
+                    });
                 } else {
                     seen.add(aged.equals(oldest) ? oldest : enter(aged));
                 }
@@ -114,6 +122,7 @@ public final class StagedTables {
         });
         seenBefore = seen;
         seenNanos = scheduler.nanoTime();
+        return unnamed;
     }
 
     private void search() {
@@ -178,6 +187,17 @@ public final class StagedTables {
             return timeline.fresh().state().name().equals(NEVER_CREATED);
         } catch (DamagedObjectException unknown) {
             return false;
+        }
+    }
+
+    private Optional<TableState> undropped(String id) {
+        try {
+            return Optional.of(new TableLog(store, id))
+                    .filter(TableLog::started)
+                    .map(log -> new Timeline(log, scheduler).fresh().state())
+                    .filter(state -> !state.header().dropped());
+        } catch (DamagedObjectException unknown) {
+            return Optional.empty();
         }
     }
 

@@ -168,6 +168,23 @@ class StagedTablesTest {
         assertThat(staged.foldersBeside(later)).containsExactly(new TablePaths(ID).incoming());
     }
 
+    @Test
+    void aLaterTableIsStillToldOfACommitThatNeverGotItsName() {
+        StagedTables staged = new StagedTables(store, scheduler);
+        staged.add(ID, "copy");
+        store.put(FILE, new byte[1]);
+        new TableLog(store, ID).create(header(ID), 0);
+        TableState later =
+                new TableLog(store, "later").create(header("later"), 0).state();
+
+        assertThat(staged.round()).isEmpty();
+
+        passHours(50);
+
+        assertThat(staged.round()).extracting(TableState::id).containsExactly(ID);
+        assertThat(staged.foldersBeside(later)).containsExactly(new TablePaths(ID).incoming());
+    }
+
     /** Two servers at a time, which each live for an hour. */
     private void passHours(int hours) {
         for (int hour = 0; hour < hours; hour++) {

@@ -267,6 +267,17 @@ public final class Server implements AutoCloseable {
         tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }
 
+    /** For a table that never got its name. While the name is free, a stalled server may still give it. */
+    public void dropIfNameIsTaken(TableState unnamed) {
+        host.lifetime().attempt("Dropping the unnamed table " + unnamed.id(), () -> {
+            if (findTable(unnamed.name())
+                    .filter(other -> !other.id().equals(unnamed.id()))
+                    .isPresent()) {
+                tables.hosted(unnamed.id()).drop(false);
+            }
+        });
+    }
+
     /** Why this server has stood down, if it has. */
     public Optional<String> unfitness() {
         return host.candidacy().unfitness();
