@@ -159,6 +159,8 @@ class ServerTest {
         TableState state = first.table("t");
         assertThat(state.files().stored().rows()).isEqualTo(model.size());
         assertThat(store.list(state.paths().root(), Integer.MAX_VALUE).stream().map(ObjectInfo::location))
+                // A term notes its ages once it has lasted a few seconds.
+                .filteredOn(location -> !location.startsWith(state.paths().ages()))
                 .hasSameElementsAs(NamedObjects.of(state).toList());
         assertThat(lookup(startServer("third"), ReadOptions.LATEST)).isEqualTo(model);
     }
