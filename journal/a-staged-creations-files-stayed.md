@@ -8,7 +8,7 @@
 
 **Fix.** Staging leaves an entry, and servers count its age up in its name. After a day the id gets the log of a dropped table, which shuts a late commit out, and its files are deleted. Folders from earlier releases are found by a listing. The report of a table names the staged folders of its name.
 
-A creation whose server died between its first commit and its name has a log, and is left alone.
+A creation whose server died between its first commit and its name has a log: see [its own entry](a-creation-that-never-got-its-name.md).
 
 **Cost.** One put for each staged creation. Each server lists the entries every five minutes, and all of `incoming/` a minute after its start and then daily.
 
