@@ -13,4 +13,7 @@ A Java client that gets no partitions tests every row itself, so its condition o
 
 **Test.** `FollowTest.anEarlierSnapshotIsPlannedAfterAReplacementRetypedItsPartitionColumn`. Nine pairs of types and transforms were also run through Spark and PyIceberg, with 21 wrong answers or errors before and none after.
 
-**Left alone.** If a transform does not fit one of the two types, as `days` of text, Iceberg itself throws, and Spark fails in the source's own catalog too.
+**The server's own planner.** A second outside test found that a filter on a rescaled decimal missed rows while the replaced table was empty, and that PyIceberg got 400 for some types. Iceberg's planner uses a snapshot's own types only if the client asks for them and another snapshot is current.
+Such a snapshot is now planned from metadata in which it, its schema and its specs are the current ones (`EarlierMetadata`). That costs a pass over the metadata for each plan. `anEarlierSnapshotsBoundsAndPartitionsAreReadInItsOwnTypes` tests it.
+
+**Left alone.** If an old transform does not fit the new type, as `days` of text, Iceberg cannot load the source at all.

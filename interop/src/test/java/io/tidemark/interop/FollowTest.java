@@ -1406,6 +1406,63 @@ class FollowTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anEarlierSnapshotsBoundsAndPartitionsAreReadInItsOwnTypes(int version) throws IOException {
+        TableIdentifier id = TableIdentifier.of("db", name);
+        Types.DecimalType cents = Types.DecimalType.of(9, 2);
+        Schema schema = new Schema(
+                optional(1, "price", cents),
+                optional(2, "code", Types.StringType.get()),
+                optional(3, "n", Types.LongType.get()));
+        source = lake.createTable(
+                id,
+                schema,
+                PartitionSpec.builderFor(schema).identity("code").build(),
+                Map.of("format-version", String.valueOf(version)));
+        BigDecimal price = new BigDecimal("1.50");
+        var bounds = Map.of(
+                1,
+                Conversions.toByteBuffer(cents, price),
+                3,
+                Conversions.toByteBuffer(Types.LongType.get(), 5_000_000_000L));
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .copy(new SourceFiles(source)
+                                .data(List.<Object[]>of(new Object[] {price, "a", 5_000_000_000L})))
+                        .withMetrics(new Metrics(1L, null, null, null, null, bounds, bounds))
+                        .build())
+                .commit();
+        long then = current();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        lake.buildTable(
+                        id,
+                        new Schema(
+                                optional(1, "price", Types.DecimalType.of(12, 4)),
+                                optional(2, "code", Types.BinaryType.get()),
+                                optional(3, "n", Types.IntegerType.get())))
+                .replaceTransaction()
+                .commitTransaction();
+
+        assertThat(filesPlanned(then, "price", "\"1.50\"")).isOne();
+        assertThat(filesPlanned(then, "n", "5000000000")).isOne();
+        assertThat(filesPlanned(then, "n", "7")).isZero();
+    }
+
+    @Test
+    void aPartitionOfNegativeZeroEqualsZero() throws IOException {
+        Schema schema = new Schema(optional(1, "lon", Types.FloatType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                schema,
+                PartitionSpec.builderFor(schema).identity("lon").build());
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {-0.0f})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        assertThat(rowsServed(Expressions.equal("lon", 0.0f))).containsExactly(List.of("-0.0"));
+    }
+
     @Test
     void anIndexNarrowsNoNegation() throws IOException {
         source =

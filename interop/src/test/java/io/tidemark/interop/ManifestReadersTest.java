@@ -145,6 +145,26 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
+    void aNegativeZeroInAPathEqualsZero() throws Exception {
+        cluster.client.createTable(
+                "west",
+                List.of(new ColumnDefinition("id", "long", false), new ColumnDefinition("v", "double", false)),
+                List.of(),
+                null);
+        Path parent = Files.createDirectories(folder.resolve("lake/west/v=-0"));
+        Files.move(
+                write("west", "optional int64 id;", List.of(row -> row.append("id", 1L))), parent.resolve("a.parquet"));
+        cluster.command("import", "west", parent.getParent().toString());
+        for (Expression filter : List.of(
+                Expressions.equal("v", 0.0), Expressions.greaterThanOrEqual("v", 0), Expressions.in("v", 0.0, 1.0))) {
+            assertThat(firstColumn(IcebergGenerics.read(load("west")).where(filter)))
+                    .containsExactly(1L);
+        }
+        assertThat(firstColumn(IcebergGenerics.read(load("west")).where(Expressions.lessThan("v", 0.0))))
+                .isEmpty();
+    }
+
+    @Test
     void columnsInAnotherOrderAreNotSwapped() throws Exception {
         cluster.client.createTable(
                 "swapped",

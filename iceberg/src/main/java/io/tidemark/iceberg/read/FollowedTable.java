@@ -33,6 +33,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
@@ -238,7 +239,10 @@ public final class FollowedTable {
         for (Planned task : tasks) {
             ObjectNode one = described.addObject();
             one.set("data-file", toJson(task.file(), dialect, hidden));
-            one.set("residual-filter", residual);
+            one.set(
+                    "residual-filter",
+                    PartitionZeros.matchedIn(
+                            residual, task.file(), metadata.spec(task.file().specId())));
             for (DeleteFile deletes : task.deletes()) {
                 one.withArray("delete-file-references")
                         .add(deleteNumbers.computeIfAbsent(deletes.location() + "@" + deletes.contentOffset(), _ -> {
@@ -398,18 +402,30 @@ public final class FollowedTable {
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
     private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
-        TableMetadata seen = itsOwnSchema
-                ? metadata
-                : TableMetadata.buildFrom(metadata)
-                        .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
-                        .discardChanges()
-                        .build();
+        TableMetadata seen = metadata;
+        if (isReplaced(metadata.snapshot(snapshotId))) {
+            seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io());
+        } else if (!itsOwnSchema) {
+            seen = TableMetadata.buildFrom(metadata)
+                    .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
+                    .discardChanges()
+                    .build();
+        }
         TableScan scan =
                 new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
         // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
         boolean current =
                 seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;
         return current ? scan : scan.useSnapshot(snapshotId);
+    }
+
+    /** Whether a replacement has since retyped one of its columns, or left the table with no snapshot. */
+    private boolean isReplaced(Snapshot snapshot) {
+        return snapshot.schemaId() instanceof Integer id
+                && metadata.schemasById().get(id) instanceof org.apache.iceberg.Schema then
+                && (metadata.currentSnapshot() == null
+                        || TypeUtil.indexById(then.asStruct()).values().stream()
+                                .anyMatch(column -> HiddenPartitions.isRetyped(metadata, column)));
     }
 
     private static JsonNode filterOf(JsonNode request) {

@@ -138,7 +138,7 @@ record HiddenPartitions(
     }
 
     /** A replacement keeps a column's id, and may give it any type. */
-    private static boolean isRetyped(TableMetadata metadata, NestedField then) {
+    static boolean isRetyped(TableMetadata metadata, NestedField then) {
         return metadata.schema().findType(then.fieldId()) instanceof Type today
                 && (today.isPrimitiveType()
                         ? !TypeUtil.isPromotionAllowed(then.type(), today.asPrimitiveType())

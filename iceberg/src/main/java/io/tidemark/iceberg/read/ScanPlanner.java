@@ -180,7 +180,9 @@ public final class ScanPlanner {
         ObjectNode task = tasks.addObject();
         task.set("data-file", dialect.toJson(file, table.iceberg().spec(file.specId())));
         // Java applies only what it is sent back. Its values go as they came, since clients spell values differently.
-        return task.set("residual-filter", filter);
+        return task.set(
+                "residual-filter",
+                PartitionZeros.matchedIn(filter, file, table.iceberg().spec(file.specId())));
     }
 
     private static DataFile fileOf(CatalogTable table, Snapshot snapshot, long id) {

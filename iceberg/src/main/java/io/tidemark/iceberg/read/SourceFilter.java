@@ -27,6 +27,7 @@ import org.apache.iceberg.expressions.UnboundTerm;
 import org.apache.iceberg.expressions.UnboundTransform;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.DecimalType;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
@@ -189,7 +190,9 @@ record SourceFilter(
                                         && number.floatValue() == number.doubleValue()))) {
             type = TypeID.DOUBLE;
         }
-        return List.of(field.fieldId(), type == TypeID.INTEGER ? TypeID.LONG : type);
+        // A bucket depends on a decimal's scale.
+        int scale = field.type() instanceof DecimalType decimal ? decimal.scale() : 0;
+        return List.of(field.fieldId(), type == TypeID.INTEGER ? TypeID.LONG : type, scale);
     }
 
     /** Null for a condition on a transform, whose values are not the column's. */
