@@ -5,9 +5,10 @@ With all the successor's slots lost it wrote over them, and their rows were gone
 
 **Cause.** Only readers and takeovers asked the witness. After a gap, a sequencer checked just the boundary and the checkpoints.
 
-**Fix.** After a gap of a second it also asks whether the next slot exists, or the witness is further on, and then stands down with an unknown outcome.
-It asks after its put, since a pause can fall between a question and the put. The put hides no commit, because a successor's first slot is its fence.
+**Fix.** After a gap of a second, and before its put, it asks whether the next slot exists or the witness has reached this one, and then stands down with an unknown outcome. It asks again after the put if a second has passed meanwhile.
 
-**Cost.** A commit after a quiet second takes one more listing and one more read, beside the two requests that it took already. If the main store is away and the log's is not, it waits half a second.
+The first fix asked only after the put, beside writing its own witness, so it had to allow a witness of that very slot. A second tester then lost a fence that was its successor's only slot, as on any quiet table, and the commit was lost again.
 
-**Test.** The two cases of a deposed sequencer and lost slots in `LostObjectsTest`.
+**Cost.** A commit after a quiet second takes one more round of requests, a listing and a HEAD. If the main store is away and the log's is not, it waits half a second.
+
+**Test.** The four cases of a lost fence in `LostObjectsTest`.

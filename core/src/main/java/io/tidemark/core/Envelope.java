@@ -50,7 +50,7 @@ public record Envelope(String magic, int version) {
             throw new DamagedObjectException(location, "it does not start with " + magic);
         }
         ByteBuffer bytes = ByteBuffer.wrap(sealed).order(ByteOrder.LITTLE_ENDIAN);
-        if (bytes.getInt(end) != checksum(sealed, 0, end)) {
+        if (!isIntact(sealed)) {
             throw new DamagedObjectException(location, "its checksum does not match");
         }
         int found = Byte.toUnsignedInt(sealed[magic.length()]);
@@ -59,6 +59,13 @@ public record Envelope(String magic, int version) {
                     + " and this release reads version " + version + ". Upgrade Tidemark.");
         }
         return bytes.slice(HEADER_BYTES, end - HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Whether the checksum of an envelope of any kind matches. */
+    public static boolean isIntact(byte[] sealed) {
+        int end = sealed.length - Integer.BYTES;
+        return sealed.length >= OVERHEAD_BYTES
+                && ByteBuffer.wrap(sealed).order(ByteOrder.LITTLE_ENDIAN).getInt(end) == checksum(sealed, 0, end);
     }
 
     public static int checksum(byte[] bytes, int offset, int length) {

@@ -29,7 +29,7 @@ final class EvidenceMutations {
                     "Take the put's reply for proof",
                     new Edit(
                             "CheckpointParts",
-                            "WholeObjects.flaw(store, location, leastBytes)",
+                            "WholeObjects.flaw(store, location, own ? bytes.length : 1)",
                             "java.util.Optional.empty()")),
             new Mutation(
                     "held-keys-read",

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The rules that keep a lost object from being taken for "none". */
 final class LossMutations {
-    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("Sequencer", "!timeline.reachesPast(slot)", "true");
+    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("Sequencer", "!timeline.hadReached(slot)", "true");
 
     static final List<Mutation> ALL = List.of(
             new Mutation(

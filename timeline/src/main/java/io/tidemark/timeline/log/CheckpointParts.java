@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.WholeObjects;
 import java.io.ByteArrayOutputStream;
@@ -53,10 +54,23 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
     /** The log is trimmed on the strength of a checkpoint, so a reply to its put is not enough. */
     static void putWhole(ObjectStore store, String location, byte[] bytes) {
         // Another writer may have cut the same head in other slices.
-        long leastBytes = store.putIfAbsent(location, bytes) ? bytes.length : 1;
-        WholeObjects.flaw(store, location, leastBytes).ifPresent(flaw -> {
+        boolean own = store.putIfAbsent(location, bytes);
+        if (!own && isDamaged(store, location)) {
+            store.put(location, bytes);
+            own = true;
+        }
+        WholeObjects.flaw(store, location, own ? bytes.length : 1).ifPresent(flaw -> {
             throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + flaw);
         });
+    }
+
+    private static boolean isDamaged(ObjectStore store, String location) {
+        try {
+            return !Envelope.isIntact(store.get(location));
+        } catch (DamagedObjectException unreadable) {
+            // One that has just been trimmed must not come back.
+            return !(unreadable instanceof MissingObjectException);
+        }
     }
 
     <T> T read(List<String> names, StoredForm<T> form) {

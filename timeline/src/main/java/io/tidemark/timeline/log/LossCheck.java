@@ -105,12 +105,13 @@ final class LossCheck {
         }
     }
 
-    /** For a slot that was free. If the log goes on behind it, that was a hole, and its writer is not at the end. */
-    boolean reachesPast(long slot) {
-        CompletableFuture<?> witnessed = scheduler.start(this::askWitness);
-        boolean hasNext = log.read(slot + 1).isPresent();
-        scheduler.awaitDone(witnessed, WITNESS_WAIT);
-        return hasNext || mustReach() > slot;
+    /** For a sequencer that has not written this slot's witness. If the log had come so far, the slot is not its own. */
+    boolean hadReached(long slot) {
+        CompletableFuture<Long> witnessed = scheduler.fork(log.witness()::highest);
+        return log.exists(slot + 1)
+                || (scheduler.awaitDone(witnessed, WITNESS_WAIT)
+                        && !witnessed.isCompletedExceptionally()
+                        && scheduler.await(witnessed) >= slot);
     }
 
     void sawTheEnd(long startNanos) {

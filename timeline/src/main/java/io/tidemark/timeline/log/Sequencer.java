@@ -259,26 +259,26 @@ public final class Sequencer implements AutoCloseable {
         long slot = head.slot() + 1;
         byte[] bytes = encoded == null ? TableLog.encode(batch) : TableLog.encode(batch, encoded);
         long putNanos = scheduler.nanoTime();
+        // In a gap another server may have taken over, and the store may have lost its fence. The put would hide that.
+        boolean looks = isGapSince(lastPutNanos);
+        if (looks && !isFirstAt(slot)) {
+            return false;
+        }
         // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
         boolean won = persistently(() -> firstAnswer(
                 OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
                 () -> log.tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
-        if (!won) {
+        // A pause may also fall between that look and the put.
+        if (!won || (isGapSince(looks ? OptionalLong.of(putNanos) : lastPutNanos) && !isFirstAt(slot))) {
             return false;
         }
         Runnable awaitWitness = witness.begin(slot);
         // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
-        boolean gap = lastPutNanos.isEmpty()
-                || scheduler.since(lastPutNanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
-        // Or it may have taken over, and the store may have lost its fence.
-        CompletableFuture<Boolean> atTheEnd = gap
-                ? scheduler.fork(() -> promptly(() -> Optional.of(!timeline.reachesPast(slot))))
-                : CompletableFuture.completedFuture(true);
+        boolean gap = isGapSince(lastPutNanos);
         if (!promptly(() -> Optional.of(log.trusts(slot)))
-                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))
-                || !scheduler.await(atTheEnd)) {
+                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
             return false;
         }
         awaitWitness.run();
@@ -287,6 +287,14 @@ public final class Sequencer implements AutoCloseable {
         head = new Head(slot, batch.token(), after);
         timeline.advance(head);
         return true;
+    }
+
+    private boolean isGapSince(OptionalLong nanos) {
+        return nanos.isEmpty() || scheduler.since(nanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
+    }
+
+    private boolean isFirstAt(long slot) {
+        return promptly(() -> Optional.of(!timeline.hadReached(slot)));
     }
 
     private boolean promptly(Supplier<Optional<Boolean>> question) {

@@ -287,6 +287,10 @@ public final class TableLog {
         return distrustedThrough.get() < slot && boundary().firstSlot() <= slot;
     }
 
+    boolean hasNoBoundary() {
+        return boundary().generation() == 0;
+    }
+
     /**
      * Finds a trim even if its boundary was lost. It leaves its checkpoint as the oldest, or else, if a deposed sequencer
      * has added an older one since, as one without its slot. That sequencer may have put one slot back too, so the one

@@ -139,8 +139,8 @@ public final class Timeline {
         return head;
     }
 
-    boolean reachesPast(long slot) {
-        return losses.reachesPast(slot);
+    boolean hadReached(long slot) {
+        return losses.hadReached(slot);
     }
 
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
@@ -300,7 +300,8 @@ public final class Timeline {
         Head reached = older == 0 ? Head.START : log.readCheckpoint(older, scheduler);
         while (reached.slot() < checkpointSlot) {
             List<byte[]> batches = readAfter(reached.slot());
-            if (batches.isEmpty() || !log.trusts(reached.slot() + 1)) {
+            // The oldest checkpoint passes for a trim, but slots from the first on show that there was none.
+            if (batches.isEmpty() || !(older == 0 ? log.hasNoBoundary() : log.trusts(reached.slot() + 1))) {
                 return Optional.empty();
             }
             reached = replay(reached, batches);

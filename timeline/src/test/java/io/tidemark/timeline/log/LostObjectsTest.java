@@ -174,7 +174,49 @@ class LostObjectsTest {
         pause();
 
         assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
-        assertMisses(slot(4), follower(store)::fresh);
+        assertMisses(slot(3), follower(store)::fresh);
+    }
+
+    @Test
+    void aDeposedSequencerLeavesALostFenceEmptyThoughItWasTheLastSlot() {
+        Sequencer paused = lead(store);
+        lead(store);
+        store.delete(List.of(slot(3)));
+        pause();
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+        assertMisses(slot(3), follower(store)::fresh);
+    }
+
+    @Test
+    void aSequencerThatIsPausedInItsPutAcknowledgesNothingInThePlaceOfALostFence() {
+        AtomicBoolean pauses = new AtomicBoolean();
+        Sequencer paused = lead(new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                if (location.equals(slot(3)) && !pauses.getAndSet(true)) {
+                    lead(store);
+                    store.delete(List.of(slot(3)));
+                    pause();
+                }
+                return inner.putIfAbsent(location, bytes);
+            }
+        });
+
+        assertThatThrownBy(() -> record(paused, "lost")).hasMessageContaining("unknown");
+    }
+
+    @Test
+    void aDamagedFirstCheckpointIsReplayedPastAndWrittenAgainBeforeATrim() {
+        long latest = record(lead(store), "a");
+        Timeline writer = follower(store);
+        writer.log().writeCheckpoint(writer.fresh());
+        damageNewestCheckpoint();
+        assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
+
+        trimToTheEnd();
+
+        assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
     }
 
     @Test
@@ -261,10 +303,7 @@ class LostObjectsTest {
         Timeline writer = follower(store);
         writer.log().writeCheckpoint(writer.fresh());
         long latest = record(sequencer, "c");
-        String newest = store.list("log/t1/checkpoints/", 1).getFirst().location();
-        byte[] bytes = store.get(newest);
-        bytes[bytes.length / 2] ^= 1;
-        store.put(newest, bytes);
+        String newest = damageNewestCheckpoint();
 
         assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
 
@@ -302,6 +341,14 @@ class LostObjectsTest {
                 .isInstanceOfSatisfying(
                         DamagedObjectException.class,
                         damage -> assertThat(damage.location()).isEqualTo(location));
+    }
+
+    private String damageNewestCheckpoint() {
+        String newest = store.list("log/t1/checkpoints/", 1).getFirst().location();
+        byte[] bytes = store.get(newest);
+        bytes[bytes.length / 2] ^= 1;
+        store.put(newest, bytes);
+        return newest;
     }
 
     private void pause() {
