@@ -110,6 +110,12 @@ class ImportedValuesTest {
             shell.fails(ExitCode.INVALID, "import delta" + place + "kept.parquet" + place + file, file, "_delta_log");
             shell.fails(ExitCode.INVALID, "import undone" + place + file, file, "_delta_log");
         }
+        Path links = Files.createDirectory(folder.resolve("lake/delta-links"));
+        Path flat = save("flat-delta/removed", "id:long", "{\"id\":1}");
+        note("flat-delta/_delta_log/00000000000000000001.json", "{'remove': {'path': 'removed.parquet'}}");
+        Files.createSymbolicLink(links.resolve("a.parquet"), flat);
+        Files.copy(flat, links.resolve("b.parquet"));
+        shell.fails(ExitCode.INVALID, "import undone lake/delta-links", "removed", "_delta_log");
         shell.ok("import delta" + place + "kept.parquet" + place + "new+é.parquet");
         assertThat(shell.rows("scan delta")).containsExactly("1,1", "1,1");
     }

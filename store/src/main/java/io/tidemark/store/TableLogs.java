@@ -78,7 +78,14 @@ public record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
             }
             logs.add(new ForeignLog(Kind.ICEBERG, table));
         }
-        return logs.build();
+        // Iceberg's layouts for object stores put hashed folders, in several shapes, beneath data/.
+        for (int at = folder.lastIndexOf("/data/"); at >= 0; at = folder.lastIndexOf("/data/", at - 1)) {
+            String table = folder.substring(0, at + 1);
+            if (mayLookAt.test(table)) {
+                logs.add(new ForeignLog(Kind.ICEBERG, table));
+            }
+        }
+        return logs.build().distinct();
     }
 
     /** One snapshot with one manifest has neither replaced nor deleted anything, since deletes have manifests of their own. */

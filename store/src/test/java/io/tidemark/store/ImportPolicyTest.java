@@ -176,6 +176,8 @@ class ImportPolicyTest {
         "t/2027/01, t/2027/01/.hoodie_partition_metadata, .hoodie",
         "t/data, t/metadata/snap-2-1-b.avro, Iceberg",
         "t/data/day=1, t/metadata/snap-2-1-b.avro, Iceberg",
+        "t/data/0000/1101/0010/00111010, t/metadata/snap-2-1-b.avro, Iceberg",
+        "t/data/5f3c09ab/day=1, t/metadata/snap-2-1-b.avro, Iceberg",
         "t/day=1, t/metadata/snap-2-1-b.avro, Iceberg"
     })
     void refusesAPartOfATableWhoseLogDecidesWhatIsLive(String part, String log, String cause) throws IOException {

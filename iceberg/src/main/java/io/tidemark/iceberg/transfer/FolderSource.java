@@ -49,9 +49,11 @@ final class FolderSource {
                 .distinct()
                 .toList();
 
-        if (locations.equals(List.of(policy.check(source)))) {
-            new LoggedFiles(context, policy).requireLive(locations);
-        }
+        // A named file, or those behind links. The folder's own logs have been looked for.
+        new LoggedFiles(context, policy)
+                .requireLive(locations.stream()
+                        .filter(file -> !file.startsWith(folder))
+                        .toList());
         List<Found> files = context.scheduler()
                 .map(
                         locations,
