@@ -10,6 +10,7 @@ import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.LostReceipts;
+import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.store.Locations;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -80,6 +81,9 @@ public record GiveUp(Term term, boolean vouched) {
                 .toList();
         for (ReceiptRun run : lostRuns) {
             lastingDamage(state, run.location(), locations, () -> receipts.read(run));
+            if (new Examiner(term).onAWorker(new ReadReceipts(run)).isPresent()) {
+                throw refusal(run.location(), ONLY_THE_SERVER_FAILS);
+            }
         }
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
         lostRuns.forEach(run -> receipts.giveUp(run, now -> new ReleasedFiles(term.node(), now.paths()).locations()));

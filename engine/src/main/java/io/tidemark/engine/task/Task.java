@@ -21,6 +21,7 @@ import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.lookup.ListKeptRanges;
 import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
+import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.repair.ExamineFiles;
 import io.tidemark.engine.repair.FindSuperseded;
 import io.tidemark.engine.repair.ReadLiveness;
@@ -51,6 +52,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(ExamineFiles.class),
     @JsonSubTypes.Type(FindSuperseded.class),
     @JsonSubTypes.Type(ReadLiveness.class),
+    @JsonSubTypes.Type(ReadReceipts.class),
     @JsonSubTypes.Type(SumFiles.class),
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(ListUnnamed.class),

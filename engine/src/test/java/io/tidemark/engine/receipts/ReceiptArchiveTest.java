@@ -24,6 +24,8 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
@@ -43,6 +45,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,35 @@ class ReceiptArchiveTest {
         assertThatThrownBy(() -> commit("again", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
         commit("new", NEW_FILE);
         assertThat(table().files().live().files()).isEqualTo(2);
+    }
+
+    @Test
+    void aRunThatAWorkerCanReadIsNotGivenUp() {
+        commit("first", FILE);
+        useUp(List.of());
+        archive(1);
+        ReceiptRun run = table().ledger().runs().getFirst();
+        ObjectStore workersStore = new ForwardingStore(store) {
+            private final byte[] sound = store.get(run.location());
+
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                if (slice.location().equals(run.location())) {
+                    System.arraycopy(sound, (int) slice.offset(), target, targetOffset, (int) slice.length());
+                } else {
+                    inner.read(slice, etag, target, targetOffset);
+                }
+            }
+        };
+        store.delete(List.of(run.location()));
+        worker.close();
+
+        try (Worker seeing = new Worker(node.with(scheduler, workersStore), "seeing", 2)) {
+            seeing.start();
+            assertThatThrownBy(() -> server.execute("t", new Repair(List.of(run.location()), true, false)))
+                    .hasMessageContaining("a worker can read it");
+        }
+        assertThat(table().ledger().runs()).containsExactly(run);
     }
 
     private static List<String> names(String prefix, int count) {

@@ -1,0 +1,21 @@
+package io.tidemark.engine.receipts;
+
+import io.tidemark.core.Since;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.timeline.state.ReceiptRun;
+
+/** Reads a whole run of receipts, past every cache. It throws what it meets. */
+@Since(ReceiptRun.FEATURE_LEVEL)
+public record ReadReceipts(ReceiptRun run) implements Task<Boolean> {
+    @Override
+    public Boolean run(NodeContext node) {
+        new RunOfReceipts(node, run).requireWhole();
+        return true;
+    }
+
+    @Override
+    public Class<Boolean> resultType() {
+        return Boolean.class;
+    }
+}
