@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -21,12 +22,16 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 
-/** A Parquet file of one column, id, with no checksum or compression: any order of its rows has one size and footer. */
+/** A Parquet file of one column, id, with no compression. Without a checksum, any order of its rows has one size and footer. */
 final class PlainFile {
     private PlainFile() {}
 
     /** The ids from {@code first} to {@code last}, which may count down. */
     static byte[] of(long first, long last) {
+        return of(first, last, false);
+    }
+
+    static byte[] of(long first, long last, boolean withChecksum) {
         int rows = (int) Math.abs(last - first) + 1;
         ByteBuffer values = ByteBuffer.allocate(rows * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         for (int i = 0; i < rows; i++) {
@@ -36,10 +41,14 @@ final class PlainFile {
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             file.write(Trailer.magic());
             int start = file.size();
-            Util.writePageHeader(
-                    new PageHeader(PageType.DATA_PAGE, values.capacity(), values.capacity())
-                            .setData_page_header(new DataPageHeader(rows, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
-                    file);
+            PageHeader header = new PageHeader(PageType.DATA_PAGE, values.capacity(), values.capacity())
+                    .setData_page_header(new DataPageHeader(rows, Encoding.PLAIN, Encoding.RLE, Encoding.RLE));
+            if (withChecksum) {
+                CRC32 crc = new CRC32();
+                crc.update(values.array());
+                header.setCrc((int) crc.getValue());
+            }
+            Util.writePageHeader(header, file);
             file.write(values.array());
             long length = file.size() - start;
             ColumnChunk chunk = new ColumnChunk(start)

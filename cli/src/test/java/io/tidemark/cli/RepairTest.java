@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RepairTest {
     /** Too large for an import to read whole, so it has no digest at first. */
     private static final long LARGE = 530_000;
+
+    /** Its commit takes its digest, which release 0.3.0 did not. */
+    private static final long MEDIUM = 40_000;
 
     @TempDir
     Path folder;
@@ -61,6 +65,7 @@ class RepairTest {
             URI uri = URI.create(site.url() + "/iceberg/v1/namespaces/default/tables/t/plan");
             return http.send(
                     HttpRequest.newBuilder(uri)
+                            .header("X-Client-Version", "Apache Iceberg 1.12.0")
                             .POST(HttpRequest.BodyPublishers.ofString("{}"))
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
@@ -206,6 +211,76 @@ class RepairTest {
 
         site.put("t/owned.parquet", 1, LARGE);
         assertThat(site.client.table("t").upkeep().repair().accepted()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noDigestIsTakenOfAFileThatFailsItsOwnChecksums(boolean copied) throws IOException {
+        startWithLargeFilesKept();
+        byte[] sound = PlainFile.of(1, LARGE, true);
+        Path file = Files.write(site.put("t/owned.parquet", 1, 1), sound);
+        site.shell.ok("import t lake/t");
+        flipABit(file);
+        if (copied) {
+            touch(file);
+        }
+
+        site.shell.fails(1, "repair t --digest", "owned.parquet", "checksum");
+        site.shell.fails(1, "repair t --trust", "owned.parquet", "checksum");
+
+        Files.write(file, sound);
+        site.shell.ok("repair t");
+        assertThat(site.ids("scan t")).hasSize((int) LARGE);
+    }
+
+    @Test
+    void aRottenCopyIsNotIndexedAfreshThoughItHasANewEtagAndNoDeadRows() throws IOException {
+        startWithLargeFilesKept();
+        Path file = imported(MEDIUM);
+        flipABit(file);
+        touch(file);
+
+        site.shell.fails(1, "repair t", "owned.parquet", "not those that were committed");
+        site.shell.fails(1, "scan t", "owned.parquet");
+
+        site.put("t/owned.parquet", 1, MEDIUM);
+        assertThat(site.client.table("t").upkeep().repair().accepted()).isOne();
+    }
+
+    @Test
+    void aPlanDeletesTheNewPositionsOfAFileThatWasIndexedAfresh() throws Exception {
+        startWithLargeFilesKept();
+        site.put("t/other.parquet", -1, -2);
+        site.put("t/owned.parquet", 1, LARGE);
+        site.shell.ok("import t lake/t --key id");
+        site.shell.ok("delete t --key 10");
+        site.shell.ok("delete t --key=-1");
+        assertThat(plannedDeletes("before")).containsExactly(0L, 9L);
+        reverse(LARGE);
+
+        assertThat(site.client.table("t").upkeep().repair().reindexed()).isOne();
+
+        assertThat(site.ids("scan t")).hasSize((int) LARGE).doesNotContain(10L, -1L);
+        assertThat(plannedDeletes("after")).containsExactly(0L, LARGE - 10);
+    }
+
+    /** The positions in the one delete file of a plan, which is read as a table of this name. */
+    private List<Long> plannedDeletes(String name) throws Exception {
+        JsonNode deletes = new ObjectMapper().readTree(plan().body()).path("delete-files");
+        assertThat(deletes).hasSize(1);
+        Path planned =
+                Path.of(URI.create(deletes.get(0).path("file-path").asText()).getPath());
+        Files.write(site.put(name + "/deletes.parquet", 1, 1), Files.readAllBytes(planned));
+        site.shell.ok("import " + name + " lake/" + name);
+        return site.ids("scan " + name + " --columns pos");
+    }
+
+    /** Its size and time stay. */
+    private static void flipABit(Path file) throws IOException {
+        FileTime time = Files.getLastModifiedTime(file);
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.setLastModifiedTime(Files.write(file, bytes), time);
     }
 
     @Test

@@ -4,11 +4,13 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Reads files whole, to tell whether they are the ones that were committed.
@@ -32,8 +34,8 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
 
     private Examination examine(NodeContext node, DataFile file) {
         Examination examined = Examination.of(node.store(), file.source());
-        if (!decoded.isEmpty() && examined.likeness() == Examination.Likeness.SAME) {
-            try {
+        try {
+            if (!decoded.isEmpty() && examined.likeness() == Examination.Likeness.SAME) {
                 DeletionVector vector =
                         Readers.of(node).vectorsOf(List.of(file)).getFirst();
                 Readers.of(node)
@@ -42,14 +44,31 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
                         .open(examined.found())
                         .rowsSkipping(decoded, position -> vector.kills(position, Long.MAX_VALUE))
                         .forEachRemaining(_ -> node.scheduler().giveWay());
-            } catch (DamagedObjectException damage) {
-                // The loss of its vector says nothing against the file.
-                if (!damage.location().equals(file.source().location())) {
-                    throw damage;
-                }
-                return new Examination(Examination.Likeness.OTHER, file.source(), damage.problem());
+            } else if (getsAnUnprovenDigest(file, examined)) {
+                // A digest of rotten bytes would refuse the sound file for good.
+                Readers.of(node).afresh().parquet().requireSoundPages(examined.found());
             }
+        } catch (DamagedObjectException damage) {
+            // The loss of its vector says nothing against the file.
+            if (!damage.location().equals(file.source().location())) {
+                throw damage;
+            }
+            return new Examination(Examination.Likeness.OTHER, file.source(), damage.problem());
         }
         return examined;
+    }
+
+    /** Outside our store, a file counts as the same under a new ETag only if its old one's MD5 proves that. */
+    private static boolean getsAnUnprovenDigest(DataFile file, Examination examined) {
+        ParquetSource source = file.source();
+        return Digests.lacksDigest(file)
+                && switch (examined.likeness()) {
+                    case SAME ->
+                        !source.outsideStore()
+                                || Objects.equals(
+                                        source.etag(), examined.found().etag());
+                    case UNPROVEN -> true;
+                    case OTHER -> false;
+                };
     }
 }

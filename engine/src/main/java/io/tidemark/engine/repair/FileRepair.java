@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +65,10 @@ public record FileRepair(Term term) {
         if (digestAll) {
             summing.sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
         }
-        Set<DataFile> examined = Set.copyOf(doubtful);
+        Set<Long> unaccepted = left.stream().map(finding -> finding.file().id()).collect(Collectors.toSet());
         List<Examiner.Finding> rotten = new Scrub(term)
                 .rottenAmong(files.stream()
-                        .filter(file -> !examined.contains(file)
+                        .filter(file -> !unaccepted.contains(file.id())
                                 && !(file.vector() instanceof VectorRef vector
                                         && lostDeletes.contains(vector.slice().location())))
                         .toList());

@@ -139,6 +139,14 @@ public final class ParquetFiles {
         return PageStream.hasChecksums(stored(source), footer(source));
     }
 
+    /** Decodes every page, and throws at one that fails its checksum or cannot be decoded. */
+    public void requireSoundPages(ParquetSource source) {
+        StoredFile file = stored(source);
+        footer(source).groups().stream()
+                .flatMap(group -> group.chunks().stream())
+                .forEach(chunk -> PageStream.requireSound(file, chunk, scheduler::giveWay));
+    }
+
     /** As {@link ParquetReader#fetch}. If the footer is not cached, its read brings the page indexes too. */
     public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions) {
         return fetch(source, columns, ascendingPositions, ReadRoom.uncounted());

@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.page;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HighWater;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
 public final class PageStream implements Pages {
     private static final int USUAL_HEADER_BYTES = 2 << 10;
+    private static final int CHECK_READ_BYTES = 4 << 20;
     private static final int MAX_HEADER_BYTES = 16 << 20;
     /** The most that zstd can achieve. Of the other codecs only Brotli can do better. */
     private static final long MAX_COMPRESSION_RATIO = 1 << 15;
@@ -55,6 +57,25 @@ public final class PageStream implements Pages {
                                     .readHeader()
                                     .isSetCrc();
                 });
+    }
+
+    /** Decodes a chunk's pages. One that the heap has no room for ends the check, since that says nothing against its bytes. */
+    public static void requireSound(StoredFile file, Chunk chunk, Runnable betweenPages) {
+        Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
+        window.readInStepsOf(CHECK_READ_BYTES);
+        Page page = new Page(file.heapRoom());
+        try {
+            PageStream pages = new PageStream(chunk, window, 0, null, page);
+            while (pages.next()) {
+                betweenPages.run();
+            }
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+        } finally {
+            page.release();
+        }
     }
 
     @Override
