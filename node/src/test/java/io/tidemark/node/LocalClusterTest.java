@@ -27,6 +27,13 @@ class LocalClusterTest {
     Path dir;
 
     @Test
+    void theClustersOwnFolderIsRefusedAsItsStore() {
+        assertThatThrownBy(() -> ClusterOptions.builder(dir).store(dir + "/"))
+                .hasMessageContaining("the cluster's own folder");
+        ClusterOptions.builder(dir).store(dir + "/elsewhere");
+    }
+
+    @Test
     void ofClustersThatStartTogetherInOneFolderOnlyOneRuns(@TempDir Path folder) throws Exception {
         List<Process> starters = new ArrayList<>();
         try {

@@ -1,6 +1,7 @@
 package io.tidemark.node.local;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.Locations;
 import io.tidemark.store.StoreConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,6 +79,12 @@ public final class ClusterOptions {
         /** The default is a folder in the cluster's own. */
         public Builder store(String uri) {
             options.store = StoreConfig.address(uri).toString();
+            if (Locations.isFileUri(options.store)
+                    && Locations.pathOf(options.store).normalize().equals(options.dir)) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid --store: " + options.dir
+                                + " is the cluster's own folder, which holds its logs and caches. Give another, or leave it out.");
+            }
             options.storeGiven = true;
             return this;
         }

@@ -30,7 +30,7 @@ final class LossMutations {
                     .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
             new Mutation(
                     "lost-fence",
-                    "After a gap, the sequencer checks that the log does not go on behind its slot",
+                    "After a gap, the sequencer checks that the log had not reached its slot",
                     "Take a free slot for the log's end",
                     NO_LOOK_BEHIND_THE_SLOT),
             new Mutation(
