@@ -8,8 +8,9 @@
 | --- | --- | ---: | ---: | ---: | --- | --- |
 | Two earlier runs | 0.3.0 | | Up to 3.7 s | | 1.18 s alone, 2.3 s beside other work | Failed |
 | Alone, with a seed of 759742 | `dcfcb545` | 23 | 2.43 s | 5.46 s | Over 1 s six times, and up to 2.4 s | Failed, with eight misses |
+| Alone, after the fix, with a seed of 352617 that the check drew | `6522def8` | 24 | 2.24 s | 2.27 s | Up to 0.26 s | Passed |
 
-During the last run we read each process's CPU time, page faults and threads from `/proc` four times a second, with the machine's free and shared memory.
+During the run of `dcfcb545` we read each process's CPU time, page faults and threads from `/proc` four times a second, with the machine's free and shared memory.
 
 ## Cause
 
@@ -39,7 +40,7 @@ A throw-away program kept 400 MB more every 4 s, and then had 150 threads alloca
 | Without the lead | 1,189, 244, 1,125; 466, 243, 1,048 | 516; 198 |
 | With it | 164, 88, 146; 223, 105, 240 | 39; 79 |
 
-The check now starts its benchmark with a touched heap, as the benchmark scripts do, and as the runs on 19 machines did. Its limits, rate and seed are as they were.
+The check now starts its benchmark with a touched heap, as the benchmark scripts do, and as the runs on 19 machines did. Its limits, rate and seed are as they were. The run that passed had both changes, so it does not say what each gains alone.
 
 **Cost.** A busy server holds up to 2 GiB of its heap sooner, and keeps that lead when it falls idle. The fix rests on how the JDK names and fills that file. Where it finds none, it does nothing.
 
