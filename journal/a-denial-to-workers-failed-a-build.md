@@ -6,4 +6,6 @@
 
 **Fix.** It gets the same minute with no progress as a denial of the lake. It still fails the build after that, so that a missing permission gives a reason and not a silent wait.
 
+**Cost.** A build with a missing permission fails after a minute, not after 10 s.
+
 **Test.** `UnreadableObjectTest.aBuildOutlastsABriefDenialOfTheClustersOwnStoreToItsWorkers`.

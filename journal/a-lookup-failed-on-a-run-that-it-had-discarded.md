@@ -8,6 +8,8 @@
 
 **What remains** (`known-bugs/operator/51`). A run of over 4 million rows is not discarded, since each lookup in the range [would read the whole table](repairing-and-resuming-large-runs.md). Those fail until the shard is rebuilt.
 
+**Cost.** That lookup scans the run's files, where it failed at once. We did not time it.
+
 **Test.** `DamageTest.theLookupThatMeetsASmallDamagedRunIsAnsweredFromTheData` in `node`.
 
 **A regression.** The first version let `index verify` go on in the same way, so it called an index exact whose run it had just found lost. `LargeVerificationTest.aCacheDoesNotStandInForALostRun` showed that in the full test run.

@@ -59,3 +59,5 @@ It comes from reading each caller of the store's `delete` and each record of the
 - Vectors and logged deletes are looked for once. One that the store loses afterwards has no older copy, like any other object that it loses.
 - `Garbage.namedBy` alone knows what a state names. The simulation checks it against a list of its own after every deletion.
 - A sequencer of 0.3.0 has none of the new guards for as long as it leads.
+
+The [changelog](../CHANGELOG.md#what-the-fixes-cost) lists what these guards cost.
