@@ -46,14 +46,15 @@ class ErasureTest {
     @Test
     void onRequest() {
         Api table = fill(cluster.start("both"), "");
-        List<Path> hashedToo = cluster.objects("tables/.*");
+        // A term that has lasted a few seconds notes the ages of instants, which hold nothing of a row.
+        List<Path> hashedToo = cluster.objects("tables/[^/]+/(?!ages/).*");
         table.erase("id\n" + KEY + "\n");
         table.post("/compact", "{'purge': true}").ok();
         assertThat(holders()).as("while older instants are retained").isNotEmpty();
 
         table.post("/clean", "{'retain_seconds': 0, 'purge': true}").ok();
         assertThat(holders()).isEmpty();
-        assertThat(hashedToo).noneMatch(Files::exists);
+        assertThat(hashedToo).isNotEmpty().noneMatch(Files::exists);
         assertOthersRemain(table);
     }
 
