@@ -14,7 +14,7 @@
 `tidemark write` still takes any file's rows, and so does a commit that registers files and is no import.
 
 A tester of this fix found two gaps. Iceberg's layout for object stores has hashed folders beneath `data/`, so any `data/` above a file now counts. A new table's folder of links was not held to the logs around the files behind them.
-Files that `write.data.path` puts away from their table show no sign of it, and are taken.
+Files that `write.data.path` puts away from their table were taken [until later](files-under-an-iceberg-data-path-were-imported.md).
 
 **Cost.** An import makes up to five more requests for each folder in its files' paths, 128 at a time, and reads the log if there is one. Not timed. A file that only a version 2 checkpoint of Delta lists is refused.
 A log outside the allowed places, or one that the credentials may not list, is not seen.

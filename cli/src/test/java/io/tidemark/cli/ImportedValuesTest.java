@@ -148,6 +148,27 @@ class ImportedValuesTest {
     }
 
     @Test
+    void aFileThatIcebergWroteAwayFromItsMetadataIsNotImported() throws IOException {
+        String ofSpark = "00000-2-b2bfc1bc-ec2b-4333-8fad-0b5cb9b68898-0-00001";
+        String ofPython = "00000-0-3c3b0eb5-deb4-4e63-b73d-a643cb672c46";
+        save("away/0111/10010101/db/t/day=1/" + ofSpark, "id:long", "{\"id\":1}");
+        save("apart/data/" + ofPython, "id:long", "{\"id\":2}");
+        shell.ok("table create strays id:long day:long");
+        for (String place : List.of("away", "apart/data", "apart/data/" + ofPython + ".parquet")) {
+            for (String table : List.of("strays", "stray")) {
+                shell.fails(ExitCode.INVALID, "import " + table + " lake/" + place, "write.data.path", "metadata file");
+            }
+        }
+
+        note("apart/metadata/snap-1-1-a.avro", "");
+        shell.ok("import strays lake/apart/data");
+        assertThat(shell.rows("scan strays")).containsExactly("2,");
+        copy("fastparquet-by-v.parquet", "alike/v=x/" + ofPython);
+        shell.ok("import alike lake/alike");
+        assertThat(shell.rows("scan alike")).containsExactly("1,x");
+    }
+
+    @Test
     void aFileCalledTsvGetsNoCommasUnasked() {
         shell.ok("table create tabbed a:long b:long");
         shell.fails(ExitCode.INVALID, "scan tabbed -o tabbed.tsv", "tabs", "--format csv");

@@ -63,6 +63,12 @@ public record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
         };
     }
 
+    /** Whether it is the metadata folder of an Iceberg table that has a snapshot. */
+    public boolean hasIcebergSnapshot(ForeignLog log) {
+        return log.kind() == Kind.ICEBERG
+                && namesIn(log.folder(), METADATA_FILES_SEEN).stream().anyMatch(MANIFEST_LIST.asMatchPredicate());
+    }
+
     private Stream<ForeignLog> candidatesAbove(String folder) {
         Stream.Builder<ForeignLog> logs = Stream.builder();
         if (RANDOM_PREFIX.matcher(folder).matches() && mayLookAt.test(parentOf(folder))) {

@@ -8,10 +8,12 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.TableLogs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Keeps an import from taking a named file that the table around it does not have, or has with deleted rows. */
@@ -19,12 +21,46 @@ public record LoggedFiles(NodeContext context, ImportPolicy policy) {
     private static final int PARALLEL_LOOKS = 128;
     private static final int PARALLEL_LOOKS_IN_FOLDERS = 8;
 
+    /** As Iceberg's Java and Python libraries name a data file: its partition's number, its task's, and its write's UUID. */
+    private static final Pattern NAMED_BY_ICEBERG =
+            Pattern.compile(".*/[0-9]{5,}-[0-9]+-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
+
     /** Takes checked locations. */
     public void requireLive(List<String> files) {
+        requireLiveInLogs(files);
+        requireIcebergMetadata(files);
+    }
+
+    /** An Iceberg table can keep its data anywhere, and nothing there leads to its metadata. */
+    public void requireIcebergMetadata(List<String> files) {
         TableLogs logs = new TableLogs(context.store(), policy::allows);
-        Map<String, List<String>> byFolder = files.stream()
+        Map<ForeignLog, Boolean> seen = new HashMap<>();
+        byFolder(files.stream().filter(NAMED_BY_ICEBERG.asMatchPredicate()).toList())
+                .forEach((folder, named) -> {
+                    if (logs.candidatesFor(folder).noneMatch(log -> seen.computeIfAbsent(log, logs::hasIcebergSnapshot))
+                            && hasFieldIds(named.getFirst())) {
+                        throw refuse(
+                                named.getFirst(),
+                                "an Iceberg table wrote it and keeps its metadata elsewhere, as with write.data.path."
+                                        + " Only that says which rows are live, so import the table's current metadata"
+                                        + " file instead.");
+                    }
+                });
+    }
+
+    private boolean hasFieldIds(String file) {
+        return context.parquet().fieldsOf(file).stream().allMatch(field -> field.id() != null);
+    }
+
+    private static Map<String, List<String>> byFolder(List<String> files) {
+        return files.stream()
                 .collect(Collectors.groupingBy(
                         file -> file.substring(0, file.lastIndexOf('/') + 1), LinkedHashMap::new, Collectors.toList()));
+    }
+
+    private void requireLiveInLogs(List<String> files) {
+        TableLogs logs = new TableLogs(context.store(), policy::allows);
+        Map<String, List<String>> byFolder = byFolder(files);
         List<ForeignLog> candidates = byFolder.keySet().stream()
                 .flatMap(logs::candidatesFor)
                 .distinct()

@@ -50,10 +50,10 @@ final class FolderSource {
                 .toList();
 
         // A named file, or those behind links. The folder's own logs have been looked for.
-        new LoggedFiles(context, policy)
-                .requireLive(locations.stream()
-                        .filter(file -> !file.startsWith(folder))
-                        .toList());
+        LoggedFiles logged = new LoggedFiles(context, policy);
+        logged.requireLive(
+                locations.stream().filter(file -> !file.startsWith(folder)).toList());
+        logged.requireIcebergMetadata(locations);
         List<Found> files = context.scheduler()
                 .map(
                         locations,
