@@ -7,7 +7,7 @@
 **Fix.** The period of a backfill's run counts from the index's plan, at which none of its files had expired. The names of its shards show that a backfill wrote it, so no record changes and every feature level has the fix.
 Rewriting at once any run that is born with dead entries would not do: on a busy table each rewrite is born so too.
 
-**What remains.** A file that expires during a merge counts from that merge's end. That adds the time of one merge, as the rewrite itself does.
+Large merges had [a like fault](a-large-merge-put-off-erasure.md).
 
 **Cost.** A new index's first rewrite for erasure comes earlier by the length of its build.
 

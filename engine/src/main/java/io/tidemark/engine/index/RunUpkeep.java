@@ -30,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -83,12 +84,16 @@ public final class RunUpkeep {
         for (List<StoredRun> group : groups) {
             if (claim(group)) {
                 term.scheduler()
-                        .start(() -> term.lifetime().attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE)));
+                        .start(() -> term.lifetime()
+                                .attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE, true)));
             }
         }
     }
 
-    /** Returns once no run is worth rewriting for its dead entries. */
+    /**
+     * Returns once no run is worth rewriting for its dead entries. In the background a large rewrite is only recorded, and
+     * left to {@link #startMerges}, since cleanup deletes nothing while it waits here.
+     */
     void purge(Effort effort) {
         TableState state = term.state();
         Predicate<StoredRun> due = stored -> worthPurging(state, stored, effort);
@@ -114,7 +119,7 @@ public final class RunUpkeep {
     /** A run that has left its index meanwhile, or whose index is gone, needs no rewrite. */
     private void rewriteClaimed(StoredRun stored, Effort effort) {
         try {
-            mergeClaimed(List.of(stored), effort.patience());
+            mergeClaimed(List.of(stored), effort.patience(), effort != Effort.BACKGROUND);
         } catch (TidemarkException e) {
             Index current = term.confirmedState().indexes().get(index.id());
             if (current != null && current.coverage().runs().containsKey(stored.id())) {
@@ -191,21 +196,22 @@ public final class RunUpkeep {
         return Collections.disjoint(merging, ids) && merging.addAll(ids);
     }
 
-    private void mergeClaimed(List<StoredRun> group, Duration patience) {
+    private void mergeClaimed(List<StoredRun> group, Duration patience, boolean finishIfLarge) {
         List<Long> ids = group.stream().map(StoredRun::id).toList();
         try {
             // Another sequencer may have begun it under other settings.
             List<Long> begun = term.state().indexes().get(index.id()) instanceof Index current
                     ? current.coverage().mergesOf(ids)
                     : List.of();
+            LongConsumer finish = finishIfLarge ? id -> new LargeMerge(term, index, id).finish() : _ -> {};
             if (!begun.isEmpty()) {
-                new LargeMerge(term, index, begun.getFirst()).finish();
+                finish.accept(begun.getFirst());
             } else if (!isLarge(
                     group.stream().mapToLong(stored -> stored.run().rows()).sum())) {
                 mergeSmall(group, ids, patience);
             } else if (term.state().indexes().get(index.id()) instanceof Index current
                     && current.coverage().runs().keySet().containsAll(ids)) {
-                new LargeMerge(term, index, begin(group, ids)).finish();
+                finish.accept(begin(group, ids));
             }
         } catch (DamagedObjectException damage) {
             IndexTasks.reportDamage(term, index.id(), damage.location());

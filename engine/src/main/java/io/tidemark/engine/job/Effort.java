@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 
 /** Why a round of upkeep runs, which decides how much it rewrites. */
@@ -15,9 +16,14 @@ public enum Effort {
         return this == BACKGROUND ? Term.PATIENCE : Duration.ZERO;
     }
 
-    /** Whether dead contents must go from an object that may have held them since the given time. */
+    /**
+     * Whether dead entries must go from a run that was finished at the given time. Half the period is left for two merges: the
+     * one that made the run, during which a file may have expired, and the one that rewrites it.
+     */
     public boolean mustErase(Term term, long sinceMillis) {
         long now = term.scheduler().nowMillis();
-        return this == PURGE || term.state().header().retention().erasureDeadline(sinceMillis, now) <= now;
+        Retention retention = term.state().header().retention();
+        return this == PURGE
+                || retention.erasureDeadline(sinceMillis, now) <= now + retention.eraseSeconds() * 1000 / 2;
     }
 }

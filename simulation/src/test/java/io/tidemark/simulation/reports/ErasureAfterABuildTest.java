@@ -25,7 +25,7 @@ class ErasureAfterABuildTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theEntriesOfAFileThatExpiredDuringTheBuildGoWithinAPeriodOfThat(boolean shortTerms) {
+    void theEntriesOfAFileThatExpiredDuringTheBuildGoWithinHalfAPeriodOfThat(boolean shortTerms) {
         Story.tell(1, Story.TAGGED, new Retention(120, 120, PERIOD.toSeconds()), SETTINGS, story -> {
             story.write(row(1, "erased"));
             story.write(IntStream.range(2, 1000).mapToObj(id -> row(id, "kept")).toArray(Object[][]::new));
@@ -40,7 +40,11 @@ class ErasureAfterABuildTest {
             story.awaitIndexes();
             assertThat(hasExpiredEntries(story)).isTrue();
 
-            while (story.client.process().since(expiredNanos).compareTo(PERIOD.plus(ROUNDS)) < 0) {
+            while (story.client
+                            .process()
+                            .since(expiredNanos)
+                            .compareTo(PERIOD.dividedBy(2).plus(ROUNDS))
+                    < 0) {
                 if (shortTerms) {
                     story.cluster.servers().forEach(Machine::crash);
                     story.cluster.servers().forEach(Machine::restart);

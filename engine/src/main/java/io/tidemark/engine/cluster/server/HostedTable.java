@@ -190,11 +190,17 @@ final class HostedTable implements TableSource {
     @Override
     public boolean settle(long instant, boolean atAnyCost) {
         try {
-            return execute(new Settle(instant, atAnyCost)) > 0;
+            Settle settle = new Settle(instant, atAnyCost);
+            return !notWorthAWait(settle) && execute(settle) > 0;
         } catch (TidemarkException e) {
             LOG.debug("A read goes on without settling: {}", e.getMessage());
             return false;
         }
+    }
+
+    /** Reads must go on while the sequencer is frozen, and most can do without settling. */
+    private boolean notWorthAWait(Command command) {
+        return command instanceof Settle settle && !settle.atAnyCost() && takeovers.sequencerIsSilent();
     }
 
     @Override
@@ -256,6 +262,7 @@ final class HostedTable implements TableSource {
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive()
+                && !notWorthAWait(command)
                 && outage(startNanos).isEmpty();
         for (int tries = 1; ; tries++) {
             CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();

@@ -38,6 +38,8 @@ final class TakeoverPolicy {
     private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
     /** By then a server that is able to has taken over. */
     private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
+    /** Far too short for a takeover, but a read that can do without the sequencer waits no longer for it. */
+    private static final Duration SLOW_REPLY = Duration.ofMillis(300);
     /** A single miss may be this server's own pause. */
     private static final int MISSES = 2;
 
@@ -45,6 +47,8 @@ final class TakeoverPolicy {
     private static final int HAND_OVER_TRIES = 3;
     private static final int MOST_DOUBLINGS = 3;
     private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
+    private record Unanswered(long epoch, long sinceNanos) {}
 
     private final Host host;
     private final Timeline timeline;
@@ -55,6 +59,7 @@ final class TakeoverPolicy {
     private long heardNanos;
     private volatile long repliedNanos;
     private volatile @Nullable Long vouchedNanos;
+    private volatile @Nullable Unanswered unanswered;
     private int misses;
     private long slotAtLastMiss;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
@@ -89,6 +94,13 @@ final class TakeoverPolicy {
     boolean ledElsewhere() {
         return vouchedNanos instanceof Long nanos
                 && host.node().scheduler().since(nanos).compareTo(LONGEST_SUCCESSION) < 0;
+    }
+
+    /** Whether the sequencer is another server, which has left the last ping unanswered for a while. */
+    boolean sequencerIsSilent() {
+        return unanswered instanceof Unanswered ping
+                && ping.epoch() == timeline.known().state().leader().epoch()
+                && host.node().scheduler().since(ping.sinceNanos()).compareTo(SLOW_REPLY) >= 0;
     }
 
     static TidemarkException notLeading() {
@@ -158,10 +170,14 @@ final class TakeoverPolicy {
 
     private boolean ping(Leader leader) {
         Scheduler scheduler = host.node().scheduler();
+        if (!(unanswered instanceof Unanswered earlier && earlier.epoch() == leader.epoch())) {
+            unanswered = new Unanswered(leader.epoch(), scheduler.nanoTime());
+        }
         CompletableFuture<Long> reply = scheduler.fork(() -> {
             long instant = new Message.Ping(timeline.known().state().id())
                     .send(host.node().transport(), leader.url(), LATEST_REPLY, Long.class);
             repliedNanos = scheduler.nanoTime();
+            unanswered = null;
             return instant;
         });
         if (!scheduler.awaitDone(reply, PING_TIMEOUT) || reply.isCompletedExceptionally()) {
