@@ -16,7 +16,8 @@ final class LossMutations {
                     "witness-read",
                     "A log that ends before its witness is damaged",
                     "Ignore the witness",
-                    new Edit("LossCheck", "log.witness().highest()", "0")),
+                    new Edit("LossCheck", "log.witness().highest()", "0"),
+                    new Edit("LossCheck", "log.witness().has(slot)", "false")),
             new Mutation(
                     "lost-boundary",
                     "A checkpoint shows a trim whose boundary was lost",

@@ -26,6 +26,10 @@ final class LossCheck {
 
     private final TableLog log;
     private final Scheduler scheduler;
+
+    /** With a separate log store, commits are acknowledged before their witness, and reads do without the main store. */
+    private final boolean witnessedAtOnce;
+
     private final AtomicLong mustReach = new AtomicLong();
     private volatile @Nullable Long endSeenNanos;
     private volatile @Nullable Long listedNanos;
@@ -34,6 +38,7 @@ final class LossCheck {
     LossCheck(TableLog log, Scheduler scheduler) {
         this.log = log;
         this.scheduler = scheduler;
+        this.witnessedAtOnce = log.witness().sharesStoreWith(TableLog.FOLDER);
     }
 
     long mustReach() {
@@ -60,7 +65,7 @@ final class LossCheck {
             listedNanos = startNanos;
         }
         if (inStep()
-                && !log.witness().sharesStoreWith(TableLog.FOLDER)
+                && !witnessedAtOnce
                 && (!scheduler.awaitDone(witnessed, WITNESS_WAIT) || witnessed.isCompletedExceptionally())) {
             return false;
         }
@@ -92,6 +97,26 @@ final class LossCheck {
         log.distrustCheckpointedSlots(known.slot());
         scheduler.await(listed);
         scheduler.awaitDone(witnessed, WITNESS_WAIT);
+    }
+
+    /**
+     * Starts to ask whether a slot that was just found absent has a witness. Running the result waits for the answer. If it
+     * has, it was lost or has been written since, and only reading it again tells which.
+     */
+    Runnable askAboutAbsent(long slot) {
+        if (!witnessedAtOnce) {
+            return () -> {};
+        }
+        Runnable ask = () -> {
+            if (log.witness().has(slot)) {
+                mustReach.accumulateAndGet(slot, Math::max);
+            }
+        };
+        if (log.witness().isNear()) {
+            return ask;
+        }
+        CompletableFuture<?> asked = scheduler.start(ask);
+        return () -> scheduler.await(asked);
     }
 
     /** @param promised what {@link #mustReach} gave before the reading began */

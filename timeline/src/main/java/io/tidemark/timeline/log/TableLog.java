@@ -148,7 +148,7 @@ public final class TableLog {
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
-        witness.keepOnlyHighest();
+        witness.forgetThrough(checkpointSlot);
     }
 
     /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */

@@ -191,6 +191,11 @@ public final class Timeline {
             long promised = promisedInstant.get();
             long promisedSlot = losses.mustReach();
             Head end = findEnd.get();
+            if (end.slot() >= promisedSlot && end.slot() < losses.mustReach()) {
+                // Only a reading that begins after the witness has answered can show a loss.
+                promisedSlot = losses.mustReach();
+                end = findEnd.get();
+            }
             losses.requireReached(end, promisedSlot);
             if (end.state().instant() < promised) {
                 throw log.missingSlot(end.slot() + 1);
@@ -217,9 +222,15 @@ public final class Timeline {
         List<byte[]> batches = readAfter(from.slot());
         boolean light = batches.size() < SLOTS_PER_BOUNDARY_CHECK
                 && batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_TO_REPLAY_TWICE;
-        return light && log.trusts(from.slot() + 1)
-                ? advance(replay(from, batches))
-                : scheduler.await(join(Runnable::run));
+        if (light) {
+            Runnable awaitWitness = losses.askAboutAbsent(from.slot() + batches.size() + 1);
+            if (log.trusts(from.slot() + 1)) {
+                Head end = advance(replay(from, batches));
+                awaitWitness.run();
+                return end;
+            }
+        }
+        return scheduler.await(join(Runnable::run));
     }
 
     private Head load() {
@@ -236,12 +247,14 @@ public final class Timeline {
         Head reached = from;
         while (true) {
             List<byte[]> batches = readAfter(reached.slot());
+            Runnable awaitWitness = losses.askAboutAbsent(reached.slot() + batches.size() + 1);
             if (!log.trusts(reached.slot() + 1)) {
                 reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
                 continue;
             }
             reached = replay(reached, batches);
             if (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
+                awaitWitness.run();
                 return reached;
             }
         }

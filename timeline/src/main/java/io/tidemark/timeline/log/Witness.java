@@ -42,11 +42,22 @@ public final class Witness {
                 .orElse(0);
     }
 
-    void keepOnlyHighest() {
+    /** Cheaper than {@link #highest}, which is a listing. */
+    boolean has(long number) {
+        return store.stat(folder + TableLog.countdown(number)).isPresent();
+    }
+
+    /** The highest entry always stays. */
+    void forgetThrough(long number) {
         store.delete(store.list(folder, Integer.MAX_VALUE).stream()
                 .skip(1)
                 .map(ObjectInfo::location)
+                .filter(entry -> TableLog.countedDown(entry) <= number)
                 .toList());
+    }
+
+    boolean isNear() {
+        return store.distance().near();
     }
 
     boolean sharesStoreWith(String otherFolder) {

@@ -14,6 +14,9 @@ final class WitnessWriter {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final int ENTRIES_PER_TIDYING = 64;
 
+    /** A reader that has seen the end within {@link LossCheck#GAP} asks for one entry by its name. */
+    private static final Duration ENTRIES_KEPT = LossCheck.GAP.multipliedBy(2);
+
     private final Witness witness;
     private final Scheduler scheduler;
     private final CompletableFuture<?> ended;
@@ -22,8 +25,9 @@ final class WitnessWriter {
     private final boolean awaited;
 
     private long wanted;
-    private long entries;
+    private long untidyEntries;
     private boolean writing;
+    private boolean tidying;
 
     WitnessWriter(TableLog log, Scheduler scheduler, CompletableFuture<?> ended) {
         this.witness = log.witness();
@@ -51,22 +55,47 @@ final class WitnessWriter {
         boolean more = true;
         while (more) {
             boolean noted = attempt(slot);
-            boolean tidy;
             synchronized (this) {
                 more = wanted > slot || (!noted && !ended.isDone());
                 writing = more;
                 slot = wanted;
-                tidy = noted && ++entries % ENTRIES_PER_TIDYING == 0;
+                untidyEntries += noted ? 1 : 0;
             }
             tried.complete(true);
-            if (tidy) {
-                // What this leaves goes with the next, or when the log is trimmed.
-                scheduler.start(witness::keepOnlyHighest);
-            }
+            tidyIfDue();
             if (more && !noted) {
                 scheduler.sleep(RETRY_PAUSE);
             }
         }
+    }
+
+    /** What this leaves goes with the next, or when the log is trimmed. */
+    private void tidyIfDue() {
+        long through;
+        synchronized (this) {
+            if (tidying || untidyEntries < ENTRIES_PER_TIDYING) {
+                return;
+            }
+            tidying = true;
+            untidyEntries = 0;
+            through = wanted;
+        }
+        scheduler.start(() -> tidyLater(through));
+    }
+
+    private void tidyLater(long through) {
+        if (scheduler.awaitDone(ended, ENTRIES_KEPT)) {
+            return;
+        }
+        try {
+            witness.forgetThrough(through);
+        } catch (TidemarkException e) {
+            LOG.debug("Tidying the witness is put off: {}", e.getMessage());
+        }
+        synchronized (this) {
+            tidying = false;
+        }
+        tidyIfDue();
     }
 
     private boolean attempt(long slot) {

@@ -12,17 +12,22 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.NearStore;
 import io.tidemark.timeline.Fixtures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.pcollections.TreePMap;
 
 /** Slot 1 creates the table and slot 2 is the first fence, so the first commit is in slot 3. */
@@ -106,6 +111,68 @@ class LostObjectsTest {
         pause();
 
         assertMisses(slot(3), paused::fresh);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderWithNoPauseMissesASlotThatIsLostAtOnce(boolean near) {
+        Sequencer sequencer = lead(store);
+        Timeline follower = follower(near ? new NearStore(store) : store);
+        follower.fresh();
+        record(sequencer, "a");
+        long latest = record(sequencer, "b");
+        byte[] lost = store.get(slot(4));
+        store.delete(List.of(slot(4)));
+
+        assertMisses(slot(4), follower::fresh);
+
+        store.put(slot(4), lost);
+        assertThat(follower.fresh().state().instant()).isEqualTo(latest);
+    }
+
+    @Test
+    void aSlotThatIsWrittenJustBehindAReaderIsNotTakenForLost() {
+        Sequencer sequencer = lead(store);
+        AtomicBoolean commits = new AtomicBoolean();
+        Timeline follower = follower(new ForwardingStore(store) {
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                if (location.startsWith(WITNESS) && commits.get()) {
+                    record(sequencer, scheduler.uniqueName());
+                }
+                return inner.stat(location);
+            }
+        });
+        follower.fresh();
+        commits.set(true);
+
+        assertThat(follower.fresh().slot()).isEqualTo(3);
+        assertThat(follower.fresh().slot()).isEqualTo(5);
+    }
+
+    @Test
+    void aTrimLeavesTheWitnessesOfLaterSlots() {
+        Sequencer sequencer = lead(store);
+        Timeline follower = follower(store);
+        Head checkpointed = follower.fresh();
+        record(sequencer, "a");
+        record(sequencer, "b");
+        follower.log().writeCheckpoint(checkpointed);
+        follower.log().trimThrough(checkpointed.slot());
+        store.delete(List.of(slot(3)));
+
+        assertMisses(slot(3), follower::fresh);
+    }
+
+    @Test
+    void tidyingLeavesTheWitnessesThatAReaderMayStillNeed() {
+        Sequencer sequencer = lead(store);
+        Timeline follower = follower(store);
+        follower.fresh();
+        IntStream.range(0, 200).forEach(file -> record(sequencer, "f" + file));
+        store.delete(List.of(slot(3)));
+
+        assertMisses(slot(3), follower::fresh);
     }
 
     @Test

@@ -1,0 +1,24 @@
+# A follower missed a slot that was lost at once
+
+**Found by** an outside test of recorded histories. The newest slot was deleted just after its commit was acknowledged, and the other server answered without that commit until its next ping.
+
+**Cause.** A follower asked the witness only after a second without reading the log, so it took the hole for the end.
+
+**Fix.** Every confirmation asks for the witness of the first absent slot, by its name, while it checks the boundary. If there is one, the slot was lost or has just been written, so it is read once more. A listing would
+need no name, but costs far more than a `HEAD` on S3 and MinIO.
+
+Asking by name showed two siblings: tidying and trimming both kept only the newest entry, which could be past the hole. Tidying now leaves the entries of the last 2 s, and a trim those after its checkpoint.
+
+**Cost.** One more request in each confirmation, which concurrent reads share. It adds no round trip. The table has one client's key lookups on a follower beside ten commits a second, with both nodes and the store on four cores of a busy machine.
+
+| Store | p50 before, ms | p50 after, ms | Pause of commits after a kill, before and after, s |
+| --- | --- | --- | --- |
+| Folder, two runs | 3.4, 2.7 | 3.2, 3.6 | 1.5, 1.2 and 1.5, 1.5 |
+| MinIO, one run | 8.1 | 9.3 | 1.3 and 1.3 |
+
+No lookup took over 50 ms during those takeovers. Lookups at thousands a second on MinIO were not measured.
+
+**Tests.** Four cases of `LostObjectsTest`, from `aReaderWithNoPauseMissesASlotThatIsLostAtOnce` on. The mutation `witness-read` removes this question too.
+
+**Left.** With a separate log store the gap stays (`known-bugs/operator/63`). A commit is acknowledged before its witness there, so for a moment nothing but the sequencer knows of the slot. To close it, every commit and every read would have to wait
+for the main store, and that store's absence or load would stop both, which a log store exists to prevent. A second witness in the log store would not, but adds a put to each slot and a folder to that store's layout. It was not built.
