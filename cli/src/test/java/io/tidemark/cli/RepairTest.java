@@ -247,6 +247,63 @@ class RepairTest {
         assertThat(site.client.table("t").upkeep().repair().accepted()).isOne();
     }
 
+    private void startWithAQuickLevel() throws IOException {
+        site = new Site(
+                folder,
+                folder.resolve("store"),
+                "--set=upkeep_millis=3600000",
+                "--set=file_rows=100",
+                "--level-delay-seconds=1");
+    }
+
+    private void awaitLevelOfRewrittenFiles() {
+        Site.eventually()
+                .until(() ->
+                        site.client.get("/v1/tables/t").path("feature_level").asInt() >= 3);
+    }
+
+    @Test
+    void aReorderedFileThatItsOwnerNamesIsIndexedAfreshAndKeepsLaterChanges() throws IOException {
+        startWithAQuickLevel();
+        Path other = site.put("t/other.parquet", -1, -MEDIUM);
+        Path file = imported(MEDIUM);
+        awaitLevelOfRewrittenFiles();
+        reverse(MEDIUM);
+        site.shell.ok("delete t --key 10");
+        site.write("t", 11);
+        flipABit(other);
+        touch(other);
+        site.shell.fails(1, "repair t --trust", "owned.parquet", "--rewritten");
+        site.shell.fails(3, "repair t --rewritten /no/such.parquet", "has no file");
+
+        site.shell.fails(1, "repair t --rewritten " + file, "other.parquet", "not those that were committed");
+
+        site.put("t/other.parquet", -1, -MEDIUM);
+        site.shell.ok("repair t");
+        site.shell.ok("compact t");
+        assertThat(site.ids("scan t")).hasSize((int) (2 * MEDIUM - 1)).doesNotContain(10L);
+        assertThat(site.ids("lookup t hashed 9 10 11")).containsExactlyInAnyOrder(9L, 11L);
+        assertThat(site.ids("lookup t sorted 9 10 11")).containsExactlyInAnyOrder(9L, 11L);
+    }
+
+    @Test
+    void namingAFileTakesNeitherRotInPlaceNorMovedDeadRows() throws IOException {
+        startWithAQuickLevel();
+        Path file = imported(MEDIUM);
+        awaitLevelOfRewrittenFiles();
+        flipABit(file);
+        site.shell.fails(1, "repair t --rewritten " + file, "owned.parquet");
+        flipABit(file);
+        deleteFirstRow();
+        reverse(MEDIUM);
+
+        site.shell.fails(1, "repair t --trust --rewritten " + file, "known only by position");
+
+        site.put("t/owned.parquet", 1, MEDIUM);
+        site.shell.ok("repair t");
+        assertThat(site.ids("scan t")).hasSize((int) MEDIUM - 1).doesNotContain(1L);
+    }
+
     @Test
     void aPlanDeletesTheNewPositionsOfAFileThatWasIndexedAfresh() throws Exception {
         startWithLargeFilesKept();

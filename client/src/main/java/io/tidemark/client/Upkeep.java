@@ -56,8 +56,17 @@ public final class Upkeep {
      * @param digest also read every file taken in place that has no digest yet, so that a later repair has proof
      */
     public RepairOutcome repair(List<String> giveUp, boolean trust, boolean digest) {
+        return repair(giveUp, trust, digest, List.of());
+    }
+
+    /** @param rewritten imported files that you wrote again with their rows in another order, to be indexed afresh */
+    public RepairOutcome repair(List<String> giveUp, boolean trust, boolean digest, List<String> rewritten) {
         ObjectNode body =
                 Json.object().put("trust", trust).put("digest", digest).putPOJO("give_up", giveUp);
+        // Servers of earlier releases refuse the field.
+        if (!rewritten.isEmpty()) {
+            body.putPOJO("rewritten", rewritten);
+        }
         return Json.as(
                 RepairOutcome.class,
                 table.alter(Call.post(path + "/repair", body).asLengthy()));

@@ -40,10 +40,17 @@ public final class RepairCommand extends TableBoundCommand {
             description = "Also read every imported file that has no digest yet, so that a later repair has proof.")
     private boolean digest;
 
+    @Option(
+            names = "--rewritten",
+            paramLabel = "FILE",
+            description =
+                    "You wrote this imported file again with its rows in another order, so index it afresh. A rotten copy would be taken too. Repeat it for more.")
+    private List<String> rewritten = new ArrayList<>();
+
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         RepairOutcome done =
-                WorkerWatch.await(client, terminal(), () -> table.upkeep().repair(giveUp, trust, digest));
+                WorkerWatch.await(client, terminal(), () -> table.upkeep().repair(giveUp, trust, digest, rewritten));
         String withdrawn = (done.reindexed() == 0
                         ? ""
                         : ", indexes " + Words.count(done.reindexed(), "file") + " afresh for lack of proof")

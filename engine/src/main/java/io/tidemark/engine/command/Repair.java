@@ -1,13 +1,16 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Since;
 import io.tidemark.engine.receipts.LostReceipts;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
+import io.tidemark.engine.repair.RewrittenFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts files again that were restored or touched. It fails, after doing all else, if any stay unreadable.
@@ -15,12 +18,22 @@ import java.util.stream.Collectors;
  * @param giveUp unreadable objects to remove first: data files with their rows, and others with their deletes
  * @param trust the owner vouches for files that have their old size and footer and no other proof
  * @param digest also reads every file taken in place that has no digest yet
+ * @param rewritten imported files to index afresh though they fail their digests; null for none
  */
-public record Repair(List<String> giveUp, boolean trust, boolean digest) implements Command {
+public record Repair(
+        List<String> giveUp,
+        boolean trust,
+        boolean digest,
+        @Since(3) @Nullable List<String> rewritten) implements Command {
+    public Repair(List<String> giveUp, boolean trust, boolean digest) {
+        this(giveUp, trust, digest, null);
+    }
+
     @Override
     public long run(Leadership leader) {
         leader.term().confirmedState();
         FileRepair repair = new FileRepair(leader.term());
+        RewrittenFiles vouched = RewrittenFiles.named(leader.term(), rewritten == null ? List.of() : rewritten);
         try {
             if (!giveUp.isEmpty()) {
                 new GiveUp(leader.term(), trust).of(giveUp);
@@ -32,6 +45,7 @@ public record Repair(List<String> giveUp, boolean trust, boolean digest) impleme
             repair.accept(
                     trust,
                     digest,
+                    vouched,
                     left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()),
                     leader.jobs()::whileFolded);
             LivenessRepair.requireNone(left);

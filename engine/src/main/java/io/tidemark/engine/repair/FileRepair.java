@@ -42,6 +42,7 @@ public record FileRepair(Term term) {
     public void accept(
             boolean trusted,
             boolean digestAll,
+            RewrittenFiles rewritten,
             Set<String> lostDeletes,
             BiConsumer<List<Long>, Runnable> whileSettled) {
         List<DataFile> files = term.confirmedState().retainedFiles().toList();
@@ -51,7 +52,10 @@ public record FileRepair(Term term) {
                         !unchanged(file.source(), present.get(file.source().location()))
                                 || (digestAll && Digests.lacksDigest(file)))
                 .toList();
-        List<Examiner.Finding> left = new Examiner(term).accept(doubtful, List.of(), trusted, Effort.REQUESTED);
+        List<Examiner.Finding> left = new Examiner(term)
+                .accept(doubtful, List.of(), trusted, Effort.REQUESTED).stream()
+                        .map(rewritten::review)
+                        .toList();
         // Settling would turn the tail's keys into deletes by position, so files that can do without it go first.
         if (!stillUnproven(left).isEmpty()) {
             whileSettled.accept(List.of(), () -> indexAfresh(left));
@@ -73,9 +77,15 @@ public record FileRepair(Term term) {
                                         && lostDeletes.contains(vector.slice().location())))
                         .toList());
         TableState after = term.confirmedState();
-        report(Stream.concat(left.stream(), rotten.stream())
-                .filter(finding -> after.retains(finding.file().id()))
-                .toList());
+        report(
+                Stream.concat(left.stream(), rotten.stream())
+                        .filter(finding -> after.retains(finding.file().id()))
+                        .toList(),
+                left.stream()
+                        .anyMatch(finding -> mayBeRewritten(finding, present)
+                                && !rewritten
+                                        .locations()
+                                        .contains(finding.file().source().location())));
         new EarlyExpiry(term).requireSoundFirstOutput();
     }
 
@@ -126,7 +136,7 @@ public record FileRepair(Term term) {
                         successors);
     }
 
-    private static void report(List<Examiner.Finding> left) {
+    private static void report(List<Examiner.Finding> left, boolean anyMayBeRewritten) {
         if (!left.isEmpty()) {
             throw UnreadableFiles.report(
                     left.stream()
@@ -135,10 +145,24 @@ public record FileRepair(Term term) {
                                     + finding.examined().problem()
                                     + (unproven(finding) ? ", and its deleted rows are known only by position" : ""))
                             .toList(),
-                    left.stream().anyMatch(FileRepair::unproven)
-                            ? ADVICE + " If you know its bytes to be the same, add `--trust`."
-                            : ADVICE);
+                    ADVICE
+                            + (left.stream()
+                                            .anyMatch(
+                                                    finding -> unproven(finding) && Digests.lacksDigest(finding.file()))
+                                    ? " If you know its bytes to be the same, add `--trust`."
+                                    : "")
+                            + (anyMayBeRewritten
+                                    ? " If you wrote the same rows again in another order, and it is no rotten copy, add `--rewritten FILE`."
+                                    : ""));
         }
+    }
+
+    private static boolean mayBeRewritten(Examiner.Finding finding, Map<String, ObjectInfo> present) {
+        ParquetSource source = finding.file().source();
+        return finding.examined().failsDigest()
+                && source.outsideStore()
+                && finding.file().vector() == null
+                && !unchanged(source, present.get(source.location()));
     }
 
     private static boolean unchanged(ParquetSource source, @Nullable ObjectInfo now) {

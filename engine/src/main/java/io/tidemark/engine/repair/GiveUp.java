@@ -12,7 +12,6 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.LostReceipts;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.format.parquet.identity.Examination;
-import io.tidemark.store.Locations;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.state.DataFile;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -47,10 +45,12 @@ public record GiveUp(Term term, boolean vouched) {
         TableState state = term.confirmedState();
         Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
         List<ReceiptRun> archive = state.ledger().runs();
-        Set<String> locations = locationsOf(
-                names,
-                state,
-                Stream.concat(ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
+        Set<String> locations = new FileNames(term.node().store())
+                .locationsOf(
+                        names,
+                        state,
+                        Stream.concat(
+                                ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
         ofDeletes.keySet().retainAll(locations);
         if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
             throw refusal(
@@ -104,26 +104,10 @@ public record GiveUp(Term term, boolean vouched) {
         if (kept.isPresent() && !keys.remake(location)) {
             throw refusal(
                     location,
-                    "it holds the keys of " + uriOf(kept.get())
+                    "it holds the keys of " + new FileNames(term.node().store()).uriOf(kept.get())
                             + ", and they cannot be read again from there. Restore either, or give up both together.");
         }
         return kept.isPresent();
-    }
-
-    private Set<String> locationsOf(List<String> names, TableState state, Stream<String> others) {
-        Map<String, List<String>> byUri = Stream.concat(
-                        state.retainedFiles().map(file -> file.source().location()), others)
-                .collect(Collectors.groupingBy(this::uriOf));
-        Set<String> locations = new TreeSet<>();
-        for (String name : names) {
-            List<String> named = byUri.get(uriOf(name));
-            if (named == null) {
-                throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has no file " + name
-                        + ". Name it as the error did, unless it has been given up already.");
-            }
-            locations.addAll(named);
-        }
-        return locations;
     }
 
     private void requireUnreadable(TableState state, List<DataFile> files, Set<String> suspects) {
@@ -218,11 +202,5 @@ public record GiveUp(Term term, boolean vouched) {
 
     private static TidemarkException refusal(String location, String reason) {
         return ErrorCode.REFUSED.error("Cannot give up " + location + ": " + reason);
-    }
-
-    private String uriOf(String name) {
-        return name.startsWith("/") || Locations.isFileUri(name)
-                ? Locations.pathOf(name).toUri().toString()
-                : term.node().store().uriOf(name);
     }
 }

@@ -64,10 +64,15 @@ record UpkeepRoutes(NodeContext context, Server server) {
     }
 
     private Object repair(Exchange exchange) {
-        Fields request = exchange.fields("give_up", "trust", "digest");
+        Fields request = exchange.fields("give_up", "trust", "digest", "rewritten");
         Target target = Target.of(server, exchange);
         target.execute(new Repair(
-                request.optionalTexts("give_up").orElse(List.of()), request.flag("trust"), request.flag("digest")));
+                request.optionalTexts("give_up").orElse(List.of()),
+                request.flag("trust"),
+                request.flag("digest"),
+                request.optionalTexts("rewritten")
+                        .filter(names -> !names.isEmpty())
+                        .orElse(null)));
         TableState before = target.table();
         TableState after = state(exchange);
         if (after.header().level() < LEVEL_OF_FULL_REPAIRS && !server.sequences(after.name())) {

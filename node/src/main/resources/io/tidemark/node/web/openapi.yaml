@@ -172,6 +172,7 @@ paths:
                 give_up: {type: array, items: {type: string}, description: "Unreadable files to remove, with their rows"}
                 trust: {type: boolean, description: Accept files with their old size and footer and no other proof}
                 digest: {type: boolean, description: Also read every file taken in place that has no digest yet}
+                rewritten: {type: array, items: {type: string}, description: Imported files that you wrote again with their rows in another order}
       responses:
         "200":
           description: What was done

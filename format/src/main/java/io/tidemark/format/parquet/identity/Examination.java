@@ -38,6 +38,11 @@ public record Examination(Likeness likeness, ParquetSource found, String problem
         }
     }
 
+    /** Whether it has its old size and footer, and other bytes. */
+    public boolean failsDigest() {
+        return problem.equals(ContentDigest.MISMATCH);
+    }
+
     static void requireSameFooter(ObjectStore store, ParquetSource source, ObjectInfo now) {
         if (now.size() != source.size()) {
             throw new DamagedObjectException(source.location(), otherSize(source, now));

@@ -1,0 +1,38 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds the objects that an operator names by path, URI or location. */
+record FileNames(ObjectStore store) {
+    /** Each name must be that of a data file, or of one of the others. */
+    Set<String> locationsOf(List<String> names, TableState state, Stream<String> others) {
+        Map<String, List<String>> byUri = Stream.concat(
+                        state.retainedFiles().map(file -> file.source().location()), others)
+                .collect(Collectors.groupingBy(this::uriOf));
+        Set<String> locations = new TreeSet<>();
+        for (String name : names) {
+            List<String> named = byUri.get(uriOf(name));
+            if (named == null) {
+                throw ErrorCode.NOT_FOUND.error("Table '" + state.name() + "' has no file " + name
+                        + ". Name it as the error did, unless it has been given up already.");
+            }
+            locations.addAll(named);
+        }
+        return locations;
+    }
+
+    String uriOf(String name) {
+        return name.startsWith("/") || Locations.isFileUri(name)
+                ? Locations.pathOf(name).toUri().toString()
+                : store.uriOf(name);
+    }
+}
