@@ -101,6 +101,23 @@ class LostDeletesTest {
     }
 
     @Test
+    void manifestsTellOtherDeadRowsFromAsManyThatWereGivenUp() throws IOException {
+        site.shell.ok("delete t --key 1");
+        foldAndClean();
+        site.shell.ok("export t before");
+        Path vector = newest(".vectors");
+        Files.delete(vector);
+        site.shell.ok("repair t --give-up " + vector);
+        site.shell.ok("delete t --key 2");
+
+        site.shell.ok("export t lake/exported");
+        site.shell.ok("import copy "
+                + Site.objects(site.lake.resolve("exported"), ".metadata.json").getFirst());
+
+        assertThat(site.ids("scan copy")).isEqualTo(allBut(2));
+    }
+
+    @Test
     void aLostShardOfTheLogRevivesNoRowThatWasWrittenAgain() throws IOException {
         site.close();
         site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=task_rows=1280");

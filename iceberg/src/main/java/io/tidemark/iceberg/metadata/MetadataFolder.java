@@ -7,6 +7,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OwnObject;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -187,6 +188,17 @@ public final class MetadataFolder {
                 : store.stat(location)
                         .orElseThrow(() -> new MissingObjectException(location))
                         .size();
+    }
+
+    /** Equal only for the same positions in the same order of files. */
+    public static String digest(List<RoaringBitmap> positions) {
+        StringBuilder digests = new StringBuilder();
+        for (RoaringBitmap ofFile : positions) {
+            ByteBuffer bytes = ByteBuffer.allocate(ofFile.serializedSizeInBytes());
+            ofFile.serialize(bytes);
+            digests.append(digest(bytes.array()));
+        }
+        return digest(digests.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     static String digest(byte[] content) {

@@ -43,9 +43,9 @@ final class SnapshotFiles {
 
     private static final long CACHED_BYTES_PER_FILE = 32;
 
-    /** Decides a block's manifests. Dead rows only grow, so for the same files their total tells them apart. */
+    /** Decides a block's manifests. A count of dead rows would not do, since a repair can bring rows back. */
     private record BlockKey(
-            TablePaths origin, String folder, List<Long> fileIds, long deadRows, boolean justAdded, boolean forPython)
+            TablePaths origin, String folder, List<Long> fileIds, String deadRows, boolean justAdded, boolean forPython)
             implements CacheKey {}
 
     record Described(
@@ -232,9 +232,8 @@ final class SnapshotFiles {
                 table.state().paths(),
                 table.state().paths().iceberg(snapshot.timeMillis()),
                 block.stream().map(DataFile::id).toList(),
-                dead.values().stream()
-                        .mapToLong(RoaringBitmap::getLongCardinality)
-                        .sum(),
+                MetadataFolder.digest(
+                        block.stream().map(file -> deadOf(file, dead)).toList()),
                 block.getLast().addedAt() == snapshot.instant(),
                 forPython);
         long bytes = CACHED_BYTES_PER_FILE * block.size();
