@@ -13,6 +13,9 @@
 | Record a digest of the rows that ignores their order | Sound, but each commit would decode its files. The field would need feature level 3, which a new cluster reaches only after five minutes, so the script's table would lack it. |
 | Append that to the digest's text | Nodes of 0.3.0 would take every such file for changed, during an upgrade and after a rollback. |
 
-**Cost.** An owner who rewrites such a file in place must put the committed bytes back, or give the file up. The changelog says so.
+**The way back.** Only the owner knows which it is, so the refusal names `repair --rewritten FILE`. That file is then indexed afresh, if it has a new ETag, readable pages and no rows that are dead by position.
+Deletes and upserts that it has missed still apply, which giving it up and importing it again would undo. `--trust` was not widened, since it covers every file of the table and would take a rotten one unnoticed.
 
-**Tests.** `RepairTest.aRottenCopyIsNotIndexedAfreshThoughItHasANewEtagAndNoDeadRows` holds the refusal. `RepairTest.aPlanDeletesTheNewPositionsOfAFileThatWasIndexedAfresh` does the script's steps on a file of over 4 MiB, and reads the positions in both plans' delete files.
+**Cost.** The owner must name the file, so `known-bugs/operator/65` still shows the refusal. The command has a new field, and so needs feature level 3. With the name and that level, the earlier bug's script passes.
+
+**Tests.** `RepairTest.aRottenCopyIsNotIndexedAfreshThoughItHasANewEtagAndNoDeadRows` holds the refusal. `aReorderedFileThatItsOwnerNamesIsIndexedAfreshAndKeepsLaterChanges` and `namingAFileTakesNeitherRotInPlaceNorMovedDeadRows` hold the way back and its limits. `RepairTest.aPlanDeletesTheNewPositionsOfAFileThatWasIndexedAfresh` does the script's steps on a file of over 4 MiB, and reads the positions in both plans' delete files.
