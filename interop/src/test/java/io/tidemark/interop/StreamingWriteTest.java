@@ -149,6 +149,24 @@ class StreamingWriteTest extends WithJavaCatalog {
     }
 
     @Test
+    void flinksCheckpointWithNoRowsCommitsThoughItIsCalledAnOverwrite() throws IOException {
+        Table table = create(Map.of("tidemark.key", "id"));
+        List<SnapshotUpdate<?>> overwrites = List.of(
+                table.newReplacePartitions().addFile(file(table, "all", 1)).set("flink.job-id", "a"),
+                table.newRowDelta());
+        overwrites.forEach(
+                overwrite -> assertThatThrownBy(overwrite::commit).hasMessageContaining("operation 'overwrite'"));
+        append(table, 1).commit();
+
+        delta(table).set("flink.max-committed-checkpoint-id", "7").commit();
+
+        table.refresh();
+        assertThat(table.currentSnapshot().summary()).containsEntry("flink.max-committed-checkpoint-id", "7");
+        delta(table).addRows(file(table, "new", 1)).addDeletes(keys(table, 1, 1)).commit();
+        assertThat(cluster.scan(name)).containsExactly(List.of("1", "new"));
+    }
+
+    @Test
     void upsertsNeedAKey() throws IOException {
         Table table = create(Map.of());
         RowDelta upsert = delta(table).addRows(file(table, "new", 1)).addDeletes(keys(table, 1, 1));

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.apache.iceberg.SnapshotSummary;
 
 /**
  * What a snapshot's summary tells about its writer. A writer that notes its own progress there may have decided what
@@ -37,6 +38,11 @@ record AppendSummary(Map<String, String> notes) {
     /** Spark's streaming writer reads earlier snapshots only to skip a repeated epoch, which the request id does too. */
     boolean blind() {
         return Set.of(QUERY, EPOCH).containsAll(notes.keySet());
+    }
+
+    /** Flink commits a checkpoint with no deletes as an overwrite if it is due together with one that has some. */
+    boolean isFlinkCheckpoint() {
+        return notes.containsKey(FLINK_JOB) && !notes.containsKey(SnapshotSummary.REPLACE_PARTITIONS_PROP);
     }
 
     /** A job that is known to read no rows, and no notes but its own. */

@@ -53,7 +53,10 @@ record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> met
                     files.add(manifest, metadataIo);
                 }
             }
-            if (DataOperations.APPEND.equals(snapshot.operation()) != files.deletes.isEmpty()) {
+            boolean asItSays = DataOperations.APPEND.equals(snapshot.operation())
+                    ? files.deletes.isEmpty()
+                    : !files.deletes.isEmpty() || AppendSummary.of(List.of(snapshot)).isFlinkCheckpoint();
+            if (!asItSays) {
                 throw Append.refuseOperation(snapshot);
             }
         }
