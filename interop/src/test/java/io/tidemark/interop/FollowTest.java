@@ -57,6 +57,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -679,6 +680,62 @@ class FollowTest {
         assertFails(ErrorCode.EXPIRED, "cannot tell which snapshot", () -> snapshotAt(inGap));
         assertThat(snapshotAt(beforeMistake)).isEqualTo(good);
         assertThat(snapshotAt(moment())).isEqualTo(current());
+    }
+
+    @Test
+    void flinkIsStoppedOnlyWhereItWouldDropALiveNegativeZero() throws IOException {
+        Schema schema = new Schema(required(1, "id", Types.IntegerType.get()), optional(2, "x", Types.FloatType.get()));
+        source = lake.createTable(TableIdentifier.of("db", name), schema);
+        files = new SourceFiles(source);
+        DataFile file = files.data(IntStream.range(0, 100_000)
+                .mapToObj(id -> new Object[] {id, id == 0 ? -0.0f : id - 1f})
+                .toList());
+        source.newAppend().appendFile(file).commit();
+        long unfollowed = current();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {-1, -5f})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        Expression ofFlink = Expressions.greaterThanOrEqual("x", 0);
+        Expression likeSparks = Expressions.equal("x", 0.0f);
+        for (long snapshot : List.of(unfollowed, current())) {
+            assertThatThrownBy(() -> planLikeFlink(snapshot, ofFlink)).hasMessageContaining("-0.0");
+            assertThat(planLikeFlink(snapshot, likeSparks)).isNotEmpty().allMatch(FollowTest::stopsFlink);
+        }
+        assertThat(planLikeFlink(null, likeSparks)).isNotEmpty().allMatch(FollowTest::stopsFlink);
+        assertThat(rowsServed(likeSparks)).contains(List.of("1", "0.0"));
+
+        cluster.client.table(name).createIndex(IndexDefinition.of("id", "id")).awaitReady();
+        assertThatThrownBy(() -> planLikeFlink(current(), Expressions.and(ofFlink, Expressions.equal("id", 0))))
+                .hasMessageContaining("-0.0");
+        assertThat(planLikeFlink(current(), Expressions.and(ofFlink, Expressions.equal("id", 1))))
+                .singleElement()
+                .matches(task -> task.file().recordCount() == 1 && !stopsFlink(task));
+
+        source.newRowDelta()
+                .addDeletes(files.positionDeletes(Map.of(file, List.of(0))))
+                .commit();
+        for (Expression filter : List.of(ofFlink, likeSparks)) {
+            assertThat(planLikeFlink(current(), filter)).isNotEmpty().noneMatch(FollowTest::stopsFlink);
+        }
+    }
+
+    private List<FileScanTask> planLikeFlink(Long snapshot, Expression filter) throws IOException {
+        List<FileScanTask> tasks = new ArrayList<>();
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            TableScan scan =
+                    tidemark.loadTable(TableIdentifier.of("default", name)).newScan();
+            (snapshot == null ? scan : scan.useSnapshot(snapshot))
+                    .caseSensitive(false)
+                    .filter(filter)
+                    .planFiles()
+                    .forEach(tasks::add);
+        }
+        return tasks;
+    }
+
+    private static boolean stopsFlink(FileScanTask task) {
+        return ExpressionParser.toJson(task.residual()).contains("Infinity");
     }
 
     @Test
@@ -1461,6 +1518,8 @@ class FollowTest {
                 .commit();
         cluster.client.follow(name, "rest", "db." + name, null);
         assertThat(rowsServed(Expressions.equal("lon", 0.0f))).containsExactly(List.of("-0.0"));
+        assertThatThrownBy(() -> planLikeFlink(null, Expressions.equal("lon", 0.0f)))
+                .hasMessageContaining("-0.0");
     }
 
     @Test

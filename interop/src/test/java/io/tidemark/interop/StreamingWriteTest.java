@@ -162,7 +162,10 @@ class StreamingWriteTest extends WithJavaCatalog {
 
         table.refresh();
         assertThat(table.currentSnapshot().summary()).containsEntry("flink.max-committed-checkpoint-id", "7");
-        delta(table).addRows(file(table, "new", 1)).addDeletes(keys(table, 1, 1)).commit();
+        delta(table)
+                .addRows(file(table, "new", 1))
+                .addDeletes(keys(table, 1, 1))
+                .commit();
         assertThat(cluster.scan(name)).containsExactly(List.of("1", "new"));
     }
 

@@ -171,7 +171,7 @@ record IcebergReader(SourceLayout layout, StoreFileIO io, ObjectStore store, Par
                         .select(DATA_FIELDS);
     }
 
-    private SourceFile describe(ContentFile<?> file) {
+    SourceFile describe(ContentFile<?> file) {
         boolean vector = file.format() == FileFormat.PUFFIN && file.content() == FileContent.POSITION_DELETES;
         if ((file.format() != FileFormat.PARQUET && !vector) || file.keyMetadata() != null) {
             throw ErrorCode.INVALID.error("Cannot read " + file.location() + ": it is "

@@ -4,10 +4,12 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
@@ -30,6 +32,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -116,6 +119,16 @@ public final class IcebergSources implements Sources, AutoCloseable {
     public static Function<List<FileField>, Set<Integer>> columnsHeld(TableMetadata metadata) {
         SourceLayout layout = SourceLayout.parse(SourceLayout.describe(metadata));
         return fields -> FileBinding.columnsHeld(fields, layout);
+    }
+
+    /** Reads the footer of one of the table's data files, and binds the file as a follower would. */
+    public Function<DataFile, ParquetSource> inspector(TableMetadata metadata, ParquetFiles parquet) {
+        SourceLayout layout = SourceLayout.parse(SourceLayout.describe(metadata));
+        IcebergReader reader = new IcebergReader(layout, io, ownStore, parquet);
+        return planned -> {
+            SourceFile file = reader.describe(planned);
+            return parquet.inspectUnchecked(file.location(), new FileBinding(file, layout)::of);
+        };
     }
 
     public StoreFileIO io() {

@@ -3,13 +3,15 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,24 +20,37 @@ import org.roaringbitmap.RoaringBitmap;
  * plan changes that, so a plan is refused if Flink would drop such a row. Where the request may be another client's, the
  * plan gets a {@link FlinkStop} instead.
  */
-record DroppedZeros(NodeContext context, CatalogTable table, long at, Dialect dialect, JsonNode request) {
-    FlinkStop checkFiles(List<DataFile> files) {
-        return check(files, DataFile::source, this::holdsLiveOne);
+record DroppedZeros(NodeContext context, Dialect dialect, JsonNode request) {
+    /** The planned files that may hold -0.0 in one column, and the test of whether one has it in a live row. */
+    record Search<T>(List<T> files, ToLongFunction<T> rows, Predicate<T> holds) {}
+
+    FlinkStop checkFiles(CatalogTable table, long at, List<DataFile> files) {
+        return check(
+                table.state().schema().columns(),
+                column -> new Search<>(
+                        files,
+                        file -> file.source().rows(),
+                        file -> new OddValues(context).holdsNegativeZero(file.source(), column)
+                                && isLive(table.reader(), at, file, column)));
     }
 
-    FlinkStop checkCopies(List<ParquetSource> copies) {
-        return check(copies, copy -> copy, new OddValues(context)::holdsNegativeZero);
+    FlinkStop checkCopies(List<Column> columns, List<ParquetSource> copies) {
+        return check(
+                columns,
+                column -> new Search<>(
+                        copies, ParquetSource::rows, copy -> new OddValues(context).holdsNegativeZero(copy, column)));
     }
 
-    private <T> FlinkStop check(List<T> files, Function<T, ParquetSource> sourceOf, BiPredicate<T, Column> holds) {
-        OddValues values = new OddValues(context);
+    <T> FlinkStop check(List<Column> columns, Function<Column, Search<T>> searches) {
         FlinkStop stop = FlinkStop.NONE;
-        for (Column column : comparedWithZero()) {
-            BooleanSupplier found = () ->
-                    !values.firstAmong(files, file -> holds.test(file, column)).isEmpty();
+        for (Column column : columns.stream().filter(this::isComparedWithZero).toList()) {
+            Search<T> search = searches.apply(column);
+            BooleanSupplier found = () -> !new OddValues(context)
+                    .firstAmong(search.files, search.holds)
+                    .isEmpty();
             if (!isFromFlink(column)) {
                 // Spark's queries must not wait for a read of a whole large table.
-                if (OddValues.areTooMany(files.stream().map(sourceOf), 1) || found.getAsBoolean()) {
+                if (OddValues.areTooMany(search.files.stream().mapToLong(search.rows), 1) || found.getAsBoolean()) {
                     stop = new FlinkStop(column.name());
                 }
             } else if (found.getAsBoolean()) {
@@ -47,28 +62,22 @@ record DroppedZeros(NodeContext context, CatalogTable table, long at, Dialect di
         return stop;
     }
 
-    private boolean holdsLiveOne(DataFile file, Column column) {
-        OddValues values = new OddValues(context);
-        if (!values.holdsNegativeZero(file.source(), column)) {
-            return false;
-        }
-        RoaringBitmap dead =
-                table.reader().deadPositions(List.of(file), at).getOrDefault(file.id(), new RoaringBitmap());
-        return dead.isEmpty() || values.holdsLiveNegativeZero(file.source(), column, dead::contains);
+    /** For a file that holds -0.0: whether a row with it is live. */
+    boolean isLive(TableReader reader, long at, DataFile file, Column column) {
+        RoaringBitmap dead = reader.deadPositions(List.of(file), at).getOrDefault(file.id(), new RoaringBitmap());
+        return dead.isEmpty() || new OddValues(context).holdsLiveNegativeZero(file.source(), column, dead::contains);
     }
 
-    private List<Column> comparedWithZero() {
-        return table.state().schema().columns().stream()
-                .filter(column -> dialect == Dialect.JAVA
-                        && OddValues.isFloating(column.type())
-                        && zerosThatDrop(request.path("filter"), column, false)
-                                .findAny()
-                                .isPresent())
-                .toList();
+    private boolean isComparedWithZero(Column column) {
+        return dialect == Dialect.JAVA
+                && OddValues.isFloating(column.type())
+                && zerosThatDrop(request.path("filter"), column, false)
+                        .findAny()
+                        .isPresent();
     }
 
     /** By default Flink ignores letter case, and IcebergGenerics minds it and means Iceberg's order. */
-    private boolean isFromFlink(Column column) {
+    boolean isFromFlink(Column column) {
         return !new PlanRequest(request).caseSensitive()
                 && zerosThatDrop(request.path("filter"), column, false).anyMatch(zero -> !mayBeFromSpark(zero, column));
     }

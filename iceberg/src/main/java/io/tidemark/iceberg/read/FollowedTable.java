@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
@@ -74,7 +76,10 @@ public final class FollowedTable {
     private static final String ANY_SCHEMA = "any-schema";
 
     /** @param copied it is one of the files of matching rows, which another request would not find again */
-    private record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
+    record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
+
+    /** @param stop reads data, so it is asked only for tasks that are sent */
+    private record Plan(List<Planned> tasks, Supplier<FlinkStop> stop) {}
 
     private final Server server;
     private final IcebergSources sources;
@@ -205,7 +210,8 @@ public final class FollowedTable {
         Dialect dialect = planning.dialect();
         long share = token.path("share").asLong();
         long shares = token.path("shares").asLong();
-        List<Planned> tasks = tasks(token, planning, path -> Math.floorMod(path.hashCode(), shares) == share);
+        Plan plan = tasks(token, planning, path -> Math.floorMod(path.hashCode(), shares) == share);
+        List<Planned> tasks = plan.tasks();
         // Each task and each token repeats the filter.
         int most = Math.clamp(FILTER_BYTES_PER_PAGE / filterOf(token).toString().length(), 2, FILES_PER_PAGE);
         if (tasks.size() <= most
@@ -217,10 +223,10 @@ public final class FollowedTable {
                             .filter(task -> !task.copied())
                             .map(Planned::file)
                             .toList());
-            return page(tasks, token, dialect);
+            return page(tasks, token, dialect, plan.stop().get());
         }
         int parts = Math.min(most, tasks.size() / most + 2);
-        ObjectNode reply = page(List.of(), token, dialect);
+        ObjectNode reply = page(List.of(), token, dialect, FlinkStop.NONE);
         for (int part = 0; part < parts; part++) {
             reply.withArray("plan-tasks")
                     .add(token.put("share", share + part * shares)
@@ -230,10 +236,10 @@ public final class FollowedTable {
         return reply;
     }
 
-    private ObjectNode page(List<Planned> tasks, JsonNode request, Dialect dialect) {
+    private ObjectNode page(List<Planned> tasks, JsonNode request, Dialect dialect, FlinkStop stop) {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
-        JsonNode residual = dialect.residual(metadata.schema(), request);
+        JsonNode residual = stop.addTo(dialect.residual(metadata.schema(), request));
         HiddenPartitions hidden = hiddenFrom(dialect, request, tasks);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (Planned task : tasks) {
@@ -270,7 +276,7 @@ public final class FollowedTable {
                 tasks.stream().flatMap(task -> task.deletes().stream()));
     }
 
-    private List<Planned> tasks(JsonNode request, Planning planning, Predicate<String> inShare) {
+    private Plan tasks(JsonNode request, Planning planning, Predicate<String> inShare) {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
         requireSnapshot(metadata, snapshotId);
         try {
@@ -290,7 +296,7 @@ public final class FollowedTable {
         }
     }
 
-    private List<Planned> tasks(JsonNode request, long snapshotId, Planning planning, Predicate<String> inShare) {
+    private Plan tasks(JsonNode request, long snapshotId, Planning planning, Predicate<String> inShare) {
         boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
         Expression sent = Json.read("filter", () -> ExpressionParser.fromJson(filterOf(request)));
         Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
@@ -319,25 +325,54 @@ public final class FollowedTable {
         Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
                 && inPartition.test(task.file())
                 && (indexed == null || indexed.mayMatch(task.file()));
-        List<Planned> tasks = withRoom(
-                planning,
-                request,
-                scan,
-                most -> Json.read(
-                        "plan request",
-                        () -> ofSource(planning.context(), request, scan, meant.forPruning(certain), mayMatch, most)));
+        BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read(
+                "plan request",
+                () -> ofSource(
+                        planning.context(),
+                        request,
+                        scan,
+                        Expressions.and(meant.forPruning(certain), more),
+                        mayMatch,
+                        most));
+        List<Planned> tasks =
+                withRoom(planning, request, scan, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
+        SourceZeros zeros = new SourceZeros(
+                new DroppedZeros(planning.context(), planning.dialect(), forZeros(request)),
+                sources,
+                server,
+                state,
+                metadata,
+                scan);
         if (indexed != null) {
             List<DataFile> files = tasks.stream().map(Planned::file).toList();
             indexed.keepOnly(files);
             if (request.path("shares").asLong() == 1
-                    && indexed.copyRows(metadata, files).orElse(null) instanceof List<DataFile> copies) {
-                return copies.stream()
-                        .map(copy -> new Planned(copy, List.of(), true))
-                        .toList();
+                    && indexed.copyRows(metadata, files).orElse(null) instanceof List<IndexedSnapshot.Copy> copies) {
+                return new Plan(
+                        copies.stream()
+                                .map(copy -> new Planned(copy.file(), List.of(), true))
+                                .toList(),
+                        () -> zeros.checkCopies(copies));
             }
             indexed.dropDeadMatches();
         }
-        return tasks.stream().filter(mayMatch).toList();
+        return new Plan(
+                tasks.stream().filter(mayMatch).toList(),
+                () -> zeros.checkFiles(more -> alsoMatching.apply(more, Integer.MAX_VALUE)));
+    }
+
+    /**
+     * With a snapshot it may be from Spark, whose releases before 4.1 name none and must not be refused either. But Java
+     * folds a {@link FlinkStop} away in a partition of its column, where only a refusal helps.
+     */
+    private JsonNode forZeros(JsonNode request) {
+        boolean folded = metadata.specs().stream()
+                .flatMap(spec -> spec.identitySourceIds().stream())
+                .map(id -> metadata.schema().findField(id))
+                .anyMatch(column -> column != null && SourceFilter.isFloating(column.type()));
+        return folded && request.path(ANY_SCHEMA).asBoolean()
+                ? request.<ObjectNode>deepCopy().without("snapshot-id")
+                : request;
     }
 
     /** A plan that proves large starts again once there is room for all that it may need, so that it holds nothing while it waits. */

@@ -47,6 +47,9 @@ final class IndexedSnapshot {
             Expression filter,
             Expression certain) {}
 
+    /** A file of matching rows, as a plan names it and as it is read here. */
+    record Copy(DataFile file, ParquetSource source) {}
+
     private final Planning planning;
     private final IcebergSources sources;
     private final CatalogTable table;
@@ -133,7 +136,7 @@ final class IndexedSnapshot {
     /**
      * Files of just the matching rows of those files that it has kept, if that is better.
      */
-    Optional<List<DataFile>> copyRows(TableMetadata metadata, List<DataFile> planned) {
+    Optional<List<Copy>> copyRows(TableMetadata metadata, List<DataFile> planned) {
         RowFiles rowFiles = planning.rowFiles();
         if (rowFiles == null
                 || planned.stream().anyMatch(this::isUnknown)
@@ -153,7 +156,7 @@ final class IndexedSnapshot {
                         new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
                         leaders(metadata, files, columns)))
                 .map(written -> written.entrySet().stream()
-                        .map(file -> describe(metadata, file.getKey(), file.getValue()))
+                        .map(file -> new Copy(describe(metadata, file.getKey(), file.getValue()), file.getValue()))
                         .toList());
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,17 +46,14 @@ record OddValues(NodeContext context) {
         return foreign.stream().anyMatch(file -> file.binding().displaced())
                 || (!foreign.isEmpty()
                         && !columnsWith(state, Type.Primitive.UUID::equals).isEmpty())
-                || areTooMany(foreign.stream(), floating.size())
+                || areTooMany(foreign.stream().mapToLong(ParquetSource::rows), floating.size())
                 || (!floating.isEmpty()
                         && !firstAmong(foreign, file -> mayHoldAny(file, floating))
                                 .isEmpty());
     }
 
-    static boolean areTooMany(Stream<ParquetSource> files, int columns) {
-        return columns
-                        * files.mapToLong(file -> VALUES_PER_FILE + (long) file.rows())
-                                .sum()
-                > MOST_VALUES;
+    static boolean areTooMany(LongStream rowsOfFiles, int columns) {
+        return columns * rowsOfFiles.map(rows -> VALUES_PER_FILE + rows).sum() > MOST_VALUES;
     }
 
     /** It reads the whole column, and remembers the answer. */

@@ -72,10 +72,11 @@ public final class ScanPlanner {
         if (selection == null || selection.rows() > Selection.FEW_ROWS) {
             earlySettling.afterLargePlan(table.state());
         }
-        DroppedZeros zeros = new DroppedZeros(context, table, at, dialect, request);
+        DroppedZeros zeros = new DroppedZeros(context, dialect, request);
         if (selection != null
                 && copyRows(table, at, selection, request, filter) instanceof List<ParquetSource> copies) {
-            JsonNode guarded = zeros.checkCopies(copies).addTo(residual);
+            JsonNode guarded =
+                    zeros.checkCopies(table.state().schema().columns(), copies).addTo(residual);
             ObjectNode page = Json.object();
             ArrayNode tasks = page.putArray("file-scan-tasks");
             for (ParquetSource copy : copies) {
@@ -92,7 +93,7 @@ public final class ScanPlanner {
         SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot);
         ofSnapshot.refuseMisledFilter(planned, request.path("filter"));
         dialect.checkReadable(table.state().schema(), ofSnapshot.asInspectedToday(planned), request);
-        return pageAndRest(table, snapshot, files, residual, zeros.checkFiles(planned));
+        return pageAndRest(table, snapshot, files, residual, zeros.checkFiles(table, at, planned));
     }
 
     /** A file of the matching rows, or none if there are no such rows. Null if whole files are better. */

@@ -207,7 +207,7 @@ record SourceFilter(
         return caseSensitive ? schema.findField(name) : schema.caseInsensitiveFindField(name);
     }
 
-    private static boolean isFloating(Type type) {
+    static boolean isFloating(Type type) {
         return type.typeId() == TypeID.FLOAT || type.typeId() == TypeID.DOUBLE;
     }
 

@@ -55,7 +55,8 @@ record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> met
             }
             boolean asItSays = DataOperations.APPEND.equals(snapshot.operation())
                     ? files.deletes.isEmpty()
-                    : !files.deletes.isEmpty() || AppendSummary.of(List.of(snapshot)).isFlinkCheckpoint();
+                    : !files.deletes.isEmpty()
+                            || AppendSummary.of(List.of(snapshot)).isFlinkCheckpoint();
             if (!asItSays) {
                 throw Append.refuseOperation(snapshot);
             }
