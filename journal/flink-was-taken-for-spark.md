@@ -13,4 +13,9 @@ Flink's error is Iceberg's own, `Invalid value for conversion to type double: "I
 
 **Tests.** `FlinkTest.aQueryThatLooksLikeSparksFailsOnlyIfItWouldDropANegativeZero`, which would also notice a release of Iceberg that keeps the number, and `ManifestReadersTest.whatStopsFlinkExcludesNoRowOnAnyPageOfAPlan`.
 
-**What remains.** Flink's deprecated source, with `table.exec.iceberg.use-flip27-source=false`, does not use JSON. It was not run. Followed tables have neither guard (`known-bugs/iceberg/36`). The same two would fit there, once a plan's files are matched with the mirror's, and that was not built.
+**What remains.** Followed tables got the guards [later](flink-dropped-a-followed-negative-zero.md). Two cases are open.
+
+Flink's deprecated source, with `table.exec.iceberg.use-flip27-source=false`, sends its tasks by Java's serialization, as Spark does, so it passes the condition and drops the row (`known-bugs/iceberg/39`). Both sources do so if the column is a partition's, since Java then folds the condition away.
+A recording proxy showed that Spark's and Flink's requests have the same fields and name the same client. Only `Accept-Encoding` differs, with the libraries that happen to be installed. A refusal would therefore fail Spark's right answers, and a copy with `0.0` in place of `-0.0` would change them.
+
+The error above 67 million values stays too (`known-bugs/iceberg/38`). Spark adds a test for null beside a plain `>=`, so a request without one could be searched in full. But it adds none under `OR`, for a required column or with `spark.sql.constraintPropagation.enabled=false`, and such queries would wait for a read of the whole table. That was not built.
