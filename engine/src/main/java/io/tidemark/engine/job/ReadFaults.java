@@ -58,6 +58,12 @@ public final class ReadFaults {
 
     private record Inquiry(String location, CompletableFuture<Optional<DamagedObjectException>> verdict) {}
 
+    private static final class Withheld extends DamagedObjectException {
+        Withheld(String location, TidemarkException fault) {
+            super(location, "its store keeps failing to give it. " + fault.getMessage(), fault);
+        }
+    }
+
     private final NodeContext node;
     private final Map<String, Fault> proven = new ConcurrentHashMap<>();
     private final Map<String, Long> clearedAtNanos = new ConcurrentHashMap<>();
@@ -72,6 +78,11 @@ public final class ReadFaults {
         return failure instanceof TidemarkException error
                 && (error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.INVALID || isDenial(error))
                 && error.getMessage().contains("Cannot read ");
+    }
+
+    /** Whether the store has only failed to give the object, in whatever words. Nothing says that it is gone or wrong. */
+    public static boolean mayComeBack(DamagedObjectException damage) {
+        return damage instanceof Withheld || isOne(damage.getCause());
     }
 
     /** A refused look at an imported object is {@code invalid}. */
@@ -179,10 +190,7 @@ public final class ReadFaults {
                     || (looks >= LEAST_LOOKS
                             && node.scheduler().since(startNanos).compareTo(needed) >= 0)) {
                 proven.put(location, fault);
-                return Optional.of(new DamagedObjectException(
-                        location,
-                        "its store keeps failing to give it. " + fault.error().getMessage(),
-                        fault.error()));
+                return Optional.of(new Withheld(location, fault.error()));
             }
             node.scheduler().sleep(PAUSE);
             fault = look(location, fault.offset());

@@ -1,7 +1,6 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
@@ -35,8 +34,7 @@ public record LivenessRepair(Term term) {
                         .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
         // An object that the store only fails to give may come back, but the instants that a new vector expires do not.
-        boolean mayComeBack = damaged.stream()
-                .anyMatch(damage -> damage.getCause() instanceof TidemarkException fault && ReadFaults.isOne(fault));
+        boolean mayComeBack = damaged.stream().anyMatch(ReadFaults::mayComeBack);
         if (!lost.isEmpty() && !mayComeBack && state.following() == null) {
             try {
                 new LostDeletes(term, lost).remakeVectors();

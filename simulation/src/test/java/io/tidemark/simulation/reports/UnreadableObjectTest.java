@@ -230,6 +230,15 @@ class UnreadableObjectTest {
 
     @Test
     void aPlainRepairExpiresNothingForAVectorThatMayComeBack() {
+        repairWhileVectorsFail(Duration.ofMinutes(2));
+    }
+
+    @Test
+    void aPlainRepairExpiresNothingIfItsLastLooksAtAVectorGetNoReply() {
+        repairWhileVectorsFail(Duration.ofSeconds(5));
+    }
+
+    private static void repairWhileVectorsFail(Duration withAReply) {
         Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS.with(Map.of("file_rows", "1")), story -> {
             importFiles(
                     story,
@@ -239,7 +248,11 @@ class UnreadableObjectTest {
             story.write(row(1, "again"));
             story.compact();
             long horizon = story.state().horizon();
-            breakReads(story, location -> location.endsWith(".vectors"), Duration.ofMinutes(2));
+            Predicate<String> vectors = location -> location.endsWith(".vectors");
+            breakReads(story, vectors, withAReply);
+            story.cluster
+                    .faults()
+                    .refuse(reads(vectors), _ -> ErrorCode.UNAVAILABLE.error("No reply"), Duration.ofMinutes(2));
 
             assertThatThrownBy(() -> insist(story, () -> story.client.execute(new Repair(List.of(), false, false))))
                     .hasMessageContaining(".vectors");
