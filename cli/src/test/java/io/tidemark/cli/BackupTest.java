@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,16 @@ class BackupTest {
         run("umask 022\n" + runbookSteps().get(1));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(restored)))
                 .isEqualTo("rwx------");
+
+        Path rotten = Site.objects(restored, ".parquet").getFirst();
+        FileTime time = Files.getLastModifiedTime(rotten);
+        byte[] bytes = Files.readAllBytes(rotten);
+        bytes[10] ^= 1;
+        Files.setLastModifiedTime(Files.write(rotten, bytes), time);
+        run(runbookSteps().get(1));
+        assertThat(Files.mismatch(rotten, folder.resolve("backup").resolve(restored.relativize(rotten))))
+                .as("where an object that rotted with its size and time unchanged still differs from its backup")
+                .isNegative();
     }
 
     @Test

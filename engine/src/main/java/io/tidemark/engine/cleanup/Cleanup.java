@@ -169,12 +169,20 @@ public final class Cleanup {
     }
 
     private long nextHorizon(TableState state, Retention retention, long furthest) {
-        long byStamps =
-                lastDurableFor(retention.instantSeconds(), state::lastStampedBy).orElse(0L);
+        long byStamps = lastEventIfAhead(state)
+                .or(() -> lastDurableFor(retention.instantSeconds(), state::lastStampedBy))
+                .orElse(0L);
         long oldEnough = ages.lastOlderThan(retention.instantSeconds(), Math.min(byStamps, furthest));
         // A horizon is always an event, so that a read by time finds one.
         Long event = state.history().floorKey(new Replacements(term.node(), state).limit(oldEnough));
         return event == null ? state.horizon() : event;
+    }
+
+    /** After the clock was set back its stamp tells no age, and an idle table gets no other, so the measured ages decide alone. */
+    private Optional<Long> lastEventIfAhead(TableState state) {
+        return state.lastStampedBy(Long.MAX_VALUE)
+                .filter(last -> last.timeMillis() > term.scheduler().nowMillis())
+                .map(Stamp::instant);
     }
 
     private long nextVoidBefore(TableState state, Retention retention) {
