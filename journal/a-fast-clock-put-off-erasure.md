@@ -9,4 +9,5 @@ Measuring these ages on a monotonic clock, as retention does, was not needed: er
 
 **Cost.** A clock that falls far behind has the files with dead rows rewritten once, ahead of their time.
 
-**Test.** `CompactionPlanTest.rowsThatDiedByAClockFarAheadAreErasedAtOnce`.
+**Tests.** `CompactionPlanTest.rowsThatDiedByAClockFarAheadAreErasedAtOnce`, and `ErasureAfterAFastClockTest` for logged deletes, runs and resting tables.
+No test fails without the change to a resting table's next visit, since the usual pause ends first either way.

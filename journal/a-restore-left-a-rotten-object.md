@@ -8,4 +8,4 @@
 
 **Cost.** A restore in place copies every object.
 
-**Test.** `BackupTest`, which runs the runbook's commands.
+**Test.** `BackupTest.onAFolder` runs the runbook's restore over a rotten object, and fails without the option.

@@ -158,7 +158,7 @@ public final class Cleanup {
         return mark(state, List.of(), Effort.BACKGROUND);
     }
 
-    /** A period has passed only when both the records' stamps and {@link InstantAges} say so. */
+    /** A period has passed only when {@link InstantAges} say so, and the records' stamps too where they tell an age. */
     public void expire(Retention retention, long furthestHorizon, Effort effort) {
         try {
             TableState state = term.state();

@@ -23,7 +23,12 @@ class ErasureAfterAFastClockTest {
     @Test
     void aFileThatItReplacedLastOfAllIsKeptForItsRetentionAndThenDeleted() {
         tell(Map.of(), story -> {
-            String file = story.state().retainedFiles().findFirst().orElseThrow().source().location();
+            String file = story.state()
+                    .retainedFiles()
+                    .findFirst()
+                    .orElseThrow()
+                    .source()
+                    .location();
             story.delete(1);
             story.compact();
             setClocks(story, Duration.ZERO);
