@@ -118,6 +118,24 @@ class LostDeletesTest {
     }
 
     @Test
+    void aKeyLookupFindsBothVersionsThatAGiveUpHasLeft() throws IOException {
+        site.shell.ok("index create t id --name hashed --layout hash");
+        write(LongStream.range(2000, 30_000));
+        site.write("t", 2001);
+        site.write("t", 2002);
+        foldAndClean();
+        String lost = lose(".vectors");
+
+        site.shell.ok("repair t --give-up " + lost);
+
+        assertThat(site.ids("scan t")).filteredOn(id -> id == 2001).hasSize(2);
+        assertThat(site.ids("lookup t hashed 2001")).hasSize(2);
+        site.write("t", 2001);
+        site.shell.ok("compact t");
+        assertThat(site.ids("lookup t hashed 2001")).hasSize(1);
+    }
+
+    @Test
     void aLostShardOfTheLogRevivesNoRowThatWasWrittenAgain() throws IOException {
         site.close();
         site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=task_rows=1280");

@@ -10,6 +10,7 @@ import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.RevivedRows;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -66,12 +67,17 @@ final class CandidateFinder {
 
     /**
      * The same if it {@link #seeksOneRecordKey}, in two steps. An upserted row is live only while no other row of its key is.
-     * So once the first step has found a live row, the places that have only upserted ones need no search.
+     * So once the first step has found a live row, the places that have only upserted ones need no search. That does not
+     * hold once deletes have been given up.
      *
      * @param hasLiveRow is asked between the steps, if both have something to search
      */
     void fillUntil(AddressWindow window, BooleanSupplier hasLiveRow) {
         if (remaining.ranges().isEmpty()) {
+            return;
+        }
+        if (RevivedRows.mayBeIn(view.state())) {
+            fill(window);
             return;
         }
         List<StoredRun> all = runs();

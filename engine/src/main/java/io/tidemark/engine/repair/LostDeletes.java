@@ -12,6 +12,7 @@ import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.change.DeletesMerged;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
@@ -39,6 +40,8 @@ record LostDeletes(Term term, Set<String> lost) {
 
     /** Rows come back unless a later row with their key is there. */
     void giveUp() {
+        // First, so that no state has such rows without the mark.
+        term.record(TableAltered.revivingRows());
         replace(true);
     }
 

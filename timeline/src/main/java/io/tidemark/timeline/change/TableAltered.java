@@ -2,6 +2,7 @@ package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.timeline.state.PassedTime;
+import io.tidemark.timeline.state.RevivedRows;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -15,13 +16,18 @@ import org.pcollections.TreePMap;
 public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> set, List<String> removed)
         implements Change {
     /** Properties that clients neither see nor set. */
-    public static final Set<String> INTERNAL = Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY);
+    public static final Set<String> INTERNAL =
+            Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY, RevivedRows.PROPERTY);
 
     private static final int MAX_PROPERTIES = 1_000;
 
     /** Keeps all later events after that time. */
     public static TableAltered passing(long millis) {
         return new TableAltered(null, Map.of(PassedTime.PROPERTY, Long.toString(millis)), List.of());
+    }
+
+    public static TableAltered revivingRows() {
+        return new TableAltered(null, Map.of(RevivedRows.PROPERTY, "true"), List.of());
     }
 
     @Override
