@@ -7,7 +7,7 @@
 **Fix.** Every confirmation asks for the witness of the first absent slot, by its name, while it checks the boundary. If there is one, the slot was lost or has just been written, so it is read once more. A listing would
 need no name, but costs far more than a `HEAD` on S3 and MinIO.
 
-Asking by name showed two siblings: tidying and trimming both kept only the newest entry, which could be past the hole. Tidying now leaves the entries of the last 2 s, and a trim those after its checkpoint.
+Asking by name showed two siblings: tidying and trimming both kept only the newest entry, which could be past the hole. Tidying now leaves the entries of the last 2 s, and [a trim leaves them all](a-lost-boundary-hid-a-trim-for-a-second.md).
 
 **Cost.** One more request in each confirmation, which concurrent reads share. It adds no round trip. The table has one client's key lookups on a follower beside ten commits a second, with both nodes and the store on four cores of a busy machine.
 

@@ -27,7 +27,7 @@ These are missed by choice, since closing them would tie each commit or read to 
 
 - A last slot that is lost before its witness lands, if the sequencer dies too. With one store the reply waits for the witness, unless that takes over 250 ms. With a log store it does not wait, since commits would then slow down with the main store during a build.
 - The last slots of a sequencer of 0.3.0.
-- For one read, a boundary that is lost within a second of being written, or such a slot [in a separate log store](a-follower-missed-a-slot-lost-at-once.md). The next ping, or the check before a takeover, finds it.
+- For one read, a slot or boundary that is lost within a second of being written, [in a separate log store](a-follower-missed-a-slot-lost-at-once.md). The next ping, or the check before a takeover, finds it.
 - A catalog entry that is lost with its live name. With over 1,000 tables the list of names is kept for 10 s, so a table that is younger is not covered yet.
 
 ## Cost

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Json;
+import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -64,9 +65,13 @@ public final class Index {
 
     /** Changes a running build's rate limit; null removes it. */
     public IndexStatus limitRate(@Nullable Long maxRowsPerSecond) {
-        return alter(
-                Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)),
-                IndexSubjects.sameLimit(this, maxRowsPerSecond));
+        try {
+            return alter(
+                    Call.post(path + "/limit", Json.object().put("max_rows_per_second", maxRowsPerSecond)),
+                    IndexSubjects.sameLimit(this, maxRowsPerSecond));
+        } catch (RepeatFailedException e) {
+            throw e.code() == ErrorCode.REFUSED ? Table.unknownOutcome(e) : e;
+        }
     }
 
     /** Fails a running build. A ready index stays as it is. */

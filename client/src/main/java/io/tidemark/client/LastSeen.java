@@ -1,6 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.client.http.Call;
 import io.tidemark.format.part.TableSpec;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What one call has seen of its table before each attempt. An attempt that the client gave up on may still be carried
  * out much later, and this lets the server tell that it is stale.
  */
-final class LastSeen implements Supplier<String> {
+final class LastSeen implements Supplier<Map<String, String>> {
     /** A new instant makes an attempt new, so the call must first see that what it is about is unchanged. */
     interface Subject {
         Subject TABLE = (first, now) -> {};
@@ -36,7 +38,7 @@ final class LastSeen implements Supplier<String> {
     }
 
     @Override
-    public String get() {
+    public Map<String, String> get() {
         TableSpec now = table.spec();
         if (first == null) {
             first = now;
@@ -44,9 +46,14 @@ final class LastSeen implements Supplier<String> {
         if (first.id().equals(now.id())) {
             subject.check(first.instant(), now.instant());
         }
+        boolean repeat = attempted;
         attempted = true;
         // The call stays with the table that it first saw, even if another has taken its name.
-        return first.id() + ":" + now.instant();
+        String seen = first.id() + ":" + now.instant();
+        // A setting that someone has put back looks unchanged from here, so the server must look at the log.
+        return repeat
+                ? Map.of(Call.SEEN, seen, Call.FIRST_SEEN, first.id() + ":" + first.instant())
+                : Map.of(Call.SEEN, seen);
     }
 
     long firstInstant() {

@@ -87,6 +87,10 @@ public final class Read {
         return new Read(json().put("at", instant).without(List.of("at_time", "snapshot_id")));
     }
 
+    boolean isByTime() {
+        return options.has("at_time");
+    }
+
     ObjectNode json() {
         return Json.object().setAll(options);
     }

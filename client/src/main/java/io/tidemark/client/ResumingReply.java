@@ -5,11 +5,11 @@ import io.tidemark.client.http.Reply;
 import io.tidemark.client.http.Servers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,7 +27,8 @@ final class ResumingReply extends InputStream {
     }
 
     private final Servers servers;
-    private final LongFunction<Call> callAt;
+    private final Read read;
+    private final Function<Read, Call> call;
     private final long instant;
     private final Optional<Long> snapshotId;
     private final CRC32C given = new CRC32C();
@@ -36,20 +37,23 @@ final class ResumingReply extends InputStream {
     private InputStream rows;
     private volatile boolean closed;
 
-    private ResumingReply(Servers servers, LongFunction<Call> callAt, Reply reply) throws IOException {
+    private ResumingReply(Servers servers, Read read, Function<Read, Call> call, Reply reply) throws IOException {
         this.servers = servers;
-        this.callAt = callAt;
+        this.read = read;
+        this.call = call;
         this.reply = reply;
         this.rows = reply.rows();
         this.instant = Long.parseLong(
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
-        this.snapshotId = reply.header("Tidemark-Snapshot").map(Long::valueOf);
+        this.snapshotId = snapshotOf(reply);
+    }
+
+    private static Optional<Long> snapshotOf(Reply reply) {
+        return reply.header("Tidemark-Snapshot").map(Long::valueOf);
     }
 
     static <T> T open(Servers servers, Read read, Function<Read, Call> call, Reader<T> reader) {
-        return servers.send(
-                call.apply(read),
-                reply -> reader.read(new ResumingReply(servers, instant -> call.apply(read.pinnedAt(instant)), reply)));
+        return servers.send(call.apply(read), reply -> reader.read(new ResumingReply(servers, read, call, reply)));
     }
 
     long instant() {
@@ -101,15 +105,28 @@ final class ResumingReply extends InputStream {
     }
 
     private boolean resume() {
-        boolean same = servers.send(callAt.apply(instant), again -> {
+        boolean same = servers.send(call.apply(read.pinnedAt(instant)), again -> {
             reply = again;
             rows = again.rows();
-            return closed || skipGiven() == given.getValue();
+            return closed || (snapshotOf(again).equals(snapshotId) && skipGiven() == given.getValue());
         });
+        if (!closed && same && read.isByTime()) {
+            requireTimeIsRetained();
+        }
         if (closed || !same) {
             close();
         }
         return !closed;
+    }
+
+    /** The next table of the name may begin with the same rows, but it has no instant from that time. */
+    private void requireTimeIsRetained() {
+        try {
+            servers.json(call.apply(read.limit(1)).accepting(MediaType.JSON.contentType()));
+        } catch (TidemarkException e) {
+            close();
+            throw e;
+        }
     }
 
     /** Returns the checksum of what it skips, or -1 if the reply is shorter. */

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Sends parts as Parquet to a server, for writers with no access to the store. */
 final class ServerUploader implements Uploader {
@@ -39,7 +40,7 @@ final class ServerUploader implements Uploader {
         return servers.json(Call.of("POST", path, MediaType.PARQUET, body.toByteArray())
                         .asLengthy()
                         // Only the id counts: the rows are not for a later table of the name.
-                        .seeing(() -> first.id() + ":0"))
+                        .seeing(() -> Map.of(Call.SEEN, first.id() + ":0")))
                 .path("part")
                 .asText();
     }

@@ -192,11 +192,15 @@ public final class Table {
         try {
             return servers.json(call.seeing(seen));
         } catch (LastSeen.Overtaken e) {
-            throw ErrorCode.UNAVAILABLE.error(
-                    "Cannot tell whether the change was made: " + e.getMessage()
-                            + ". Look at the table before you repeat it.",
-                    e);
+            throw unknownOutcome(e);
         }
+    }
+
+    static TidemarkException unknownOutcome(RuntimeException overtaken) {
+        return ErrorCode.UNAVAILABLE.error(
+                "Cannot tell whether the change was made: " + overtaken.getMessage()
+                        + ". Look at the table before you repeat it.",
+                overtaken);
     }
 
     /** Succeeds too if what it first saw is gone after an attempt with an unknown outcome. */

@@ -140,13 +140,31 @@ class FailoverTest {
                 .index("i")
                 .lookup(Match.equalTo(1L), Read.latest().atTime(Instant.EPOCH));
         assertThat(rows.toList()).containsExactly(new Object[] {1L}, new Object[] {23L}, new Object[] {4L});
-        assertThat(server.bodies).last().isEqualTo("{\"equals\":\"1\",\"at\":7}");
+        assertThat(server.bodies).element(3).isEqualTo("{\"equals\":\"1\",\"at\":7}");
 
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         table(server(cut("a\n1"), reply(200, "a\n12\n")).url())
                 .download(Read.latest(), "text/csv")
                 .transferTo(file);
         assertThat(file.toByteArray()).asString().isEqualTo("a\n12\n");
+    }
+
+    @Test
+    void aReadOfThePastDoesNotGoOnInTheNextTableOfItsName() throws IOException {
+        String start = ROWS_START + "{\"a\":1},";
+        HttpHandler nextTable = reply(200, start + "{\"a\":6}],\"stats\":{}}");
+        Rows byTime = table(
+                        server(cut(start), nextTable, error(ErrorCode.EXPIRED)).url())
+                .scan(Read.latest().atTime(Instant.EPOCH));
+        assertThatThrownBy(byTime::toList).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+
+        HttpHandler ofASnapshot = exchange -> {
+            exchange.getResponseHeaders().add("Tidemark-Snapshot", "5");
+            cut(start).handle(exchange);
+        };
+        Rows bySnapshot =
+                table(server(ofASnapshot, nextTable).url()).scan(Read.latest().atSnapshot(5));
+        assertThatThrownBy(bySnapshot::toList).hasMessageContaining("cut short");
     }
 
     @Test
@@ -195,6 +213,19 @@ class FailoverTest {
 
         FakeServer limiting = server(index(1, null), cut("{"), index(1, 5L), DONE);
         assertThatThrownBy(() -> table(limiting.url()).index("i").limitRate(7L)).hasMessageContaining("another limit");
+    }
+
+    @Test
+    void aRepeatedLimitLetsTheServerSeeWhetherTheOldOneWasPutBack() throws IOException {
+        HttpHandler judge =
+                exchange -> ("t:1".equals(exchange.getRequestHeaders().getFirst("Tidemark-First-Seen"))
+                                ? error(ErrorCode.REFUSED)
+                                : index(1, 7L))
+                        .handle(exchange);
+        Index index =
+                table(server(index(1, 2L), cut("{"), index(1, 2L), judge).url()).index("i");
+
+        assertThatThrownBy(() -> index.limitRate(7L)).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +79,10 @@ class DamageTest {
                     .toList();
             cluster.stopAll();
             original = cluster.store();
-            objects = cluster.objects("(tables|log|catalog|witness|layout)/.*").stream()
+            // The witnesses of trimmed slots are many and all alike. The newest come first.
+            objects = Stream.concat(
+                            cluster.objects("(tables|log|catalog|layout)/.*|witness/@.*").stream(),
+                            cluster.objects("witness/[^@].*").stream().limit(10))
                     .map(original::relativize)
                     .toList();
         }

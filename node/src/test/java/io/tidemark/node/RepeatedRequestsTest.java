@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,26 @@ class RepeatedRequestsTest {
         assertThat(table.get("/rows").column("n")).containsExactly("1");
         asSeenNow().delete("").ok();
         assertThat(api.get("/v1/tables").ok().get("tables")).isEmpty();
+    }
+
+    @Test
+    void aRepeatedLimitIsRefusedOnceTheOldOneWasPutBack() {
+        table.write("n\n1\n");
+        // With no worker it stays building.
+        table.post("/indexes", "{'name': 'i', 'columns': ['n'], 'max_rows_per_second': 2}")
+                .ok();
+        String first = asSeenNow().headers().get("Tidemark-Seen");
+        Supplier<Api.Reply> repeat = () ->
+                asSeenNow().with("Tidemark-First-Seen", first).post("/indexes/i/limit", "{'max_rows_per_second': 7}");
+        table.post("/columns", "{'name': 'm', 'type': 'int'}").ok();
+        repeat.get().ok();
+        repeat.get().ok();
+        table.post("/indexes/i/limit", "{'max_rows_per_second': 2}").ok();
+
+        repeat.get().fails(409, "refused");
+
+        assertThat(table.get("/indexes/i").ok().get("max_rows_per_second").asInt())
+                .isEqualTo(2);
     }
 
     @Test
@@ -84,6 +106,22 @@ class RepeatedRequestsTest {
         other.post("/v1/tables", definition).ok();
         api.table("u").delete("").ok();
         own.post("/v1/tables", definition).fails(404, "not_found");
+    }
+
+    @Test
+    void aLateCreationIsKnownAfterManyTablesOfItsName() {
+        String definition = "{'name': 'u', 'columns': [{'name': 'n', 'type': 'int'}]}";
+        List<Api> senders = IntStream.range(0, 18)
+                .mapToObj(number -> api.with("Tidemark-Request", "%032x".formatted(number)))
+                .toList();
+        for (Api sender : senders) {
+            sender.post("/v1/tables", definition).ok();
+            api.table("u").delete("").ok();
+        }
+
+        senders.forEach(late -> late.post("/v1/tables", definition).fails(404, "not_found"));
+
+        api.table("u").get("").fails(404, "not_found");
     }
 
     @Test

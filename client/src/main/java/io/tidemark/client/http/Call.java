@@ -3,6 +3,7 @@ package io.tidemark.client.http;
 import io.tidemark.format.text.MediaType;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One request, which may be sent more than once and to any server.
  *
  * @param lengthy it may take any time, for as long as its server shows signs of life
- * @param seen gives the {@code Tidemark-Seen} header, anew for each attempt
+ * @param seen gives the headers that say what the caller has seen of the table, anew for each attempt
  * @param tag the {@code Tidemark-Request} header, by which a server knows what an earlier attempt has created
  */
 public record Call(
@@ -21,8 +22,11 @@ public record Call(
         byte[] body,
         String accept,
         boolean lengthy,
-        @Nullable Supplier<String> seen,
+        @Nullable Supplier<Map<String, String>> seen,
         @Nullable String tag) {
+    public static final String SEEN = "Tidemark-Seen";
+    public static final String FIRST_SEEN = "Tidemark-First-Seen";
+
     private static final byte[] NO_BODY = {};
 
     public static Call get(String path) {
@@ -49,8 +53,8 @@ public record Call(
         return new Call(method, path, bodyType, body, mediaType, lengthy, seen, tag);
     }
 
-    public Call seeing(Supplier<String> header) {
-        return new Call(method, path, bodyType, body, accept, lengthy, header, tag);
+    public Call seeing(Supplier<Map<String, String>> headers) {
+        return new Call(method, path, bodyType, body, accept, lengthy, headers, tag);
     }
 
     public Call tagged() {

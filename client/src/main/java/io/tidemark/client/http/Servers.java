@@ -206,7 +206,7 @@ public final class Servers {
         HttpUriRequestBase request = new HttpUriRequestBase(call.method(), server.resolve(call.path()));
         request.setHeader("Accept", call.accept());
         if (call.seen() != null) {
-            request.setHeader("Tidemark-Seen", call.seen().get());
+            call.seen().get().forEach(request::setHeader);
         }
         if (call.tag() != null) {
             request.setHeader("Tidemark-Request", call.tag());

@@ -32,8 +32,7 @@ public final class DroppedTableObjects {
                         .toList());
             }
         }
-        timeline.log().writeCheckpoint(head);
-        timeline.log().trimThrough(head.slot());
+        timeline.log().keepOnlyACheckpoint(head);
         TablePaths paths = head.state().paths();
         store.discardUnfinished(
                 List.of(paths.root(), paths.incoming(), TableLog.folderOf(paths.tableId())),

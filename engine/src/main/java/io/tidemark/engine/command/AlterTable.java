@@ -1,8 +1,13 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Changes the table's properties, and adds any columns. */
@@ -19,13 +24,18 @@ public record AlterTable(TableAltered change) implements Alteration {
     }
 
     @Override
-    public boolean overtaken(TableState before, TableState now) {
-        return Stream.concat(change.set().keySet().stream(), change.removed().stream())
-                .anyMatch(key -> {
-                    String current = now.header().properties().get(key);
-                    return !Objects.equals(current, change.set().get(key))
-                            && !Objects.equals(
-                                    current, before.header().properties().get(key));
-                });
+    public Optional<Predicate<Change>> wouldUndo(TableState now) {
+        Set<String> differing = keysOf(change)
+                .filter(key -> !Objects.equals(
+                        now.header().properties().get(key), change.set().get(key)))
+                .collect(Collectors.toSet());
+        return differing.isEmpty()
+                ? Optional.empty()
+                : Optional.of(record -> record instanceof TableAltered altered
+                        && keysOf(altered).anyMatch(differing::contains));
+    }
+
+    private static Stream<String> keysOf(TableAltered altered) {
+        return Stream.concat(altered.set().keySet().stream(), altered.removed().stream());
     }
 }

@@ -1,7 +1,10 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.IndexLimited;
 import io.tidemark.timeline.state.TableState;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Changes the rate limit of a running build; 0 removes it. */
 public record LimitIndex(long index, long maxRowsPerSecond) implements Alteration {
@@ -11,8 +14,9 @@ public record LimitIndex(long index, long maxRowsPerSecond) implements Alteratio
     }
 
     @Override
-    public boolean overtaken(TableState before, TableState now) {
-        long current = now.index(index).maxRowsPerSecond();
-        return current != maxRowsPerSecond && current != before.index(index).maxRowsPerSecond();
+    public Optional<Predicate<Change>> wouldUndo(TableState now) {
+        return now.index(index).maxRowsPerSecond() == maxRowsPerSecond
+                ? Optional.empty()
+                : Optional.of(record -> record instanceof IndexLimited limited && limited.index() == index);
     }
 }

@@ -45,9 +45,10 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
 
     private void scan(Exchange exchange) throws IOException {
         RowReply reply = new RowReply(exchange, scheduler);
+        ReadTarget target = new ReadTarget(server, Paths.table(exchange));
         ReadOptions options = options(
                 instant(
-                        exchange,
+                        target,
                         exchange.queryInteger("at"),
                         exchange.query("snapshot_id").map(FollowRoutes::snapshotId),
                         exchange.query("at_time"),
@@ -57,8 +58,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 exchange.query("after"));
         ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
         Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
-        try (Answer answer = read(exchange, options, maxLag, reader -> reader.scan(options))) {
-            nameSnapshot(exchange, answer.instant());
+        try (Answer answer = read(target, options, maxLag, reader -> reader.scan(options))) {
+            nameSnapshot(exchange, target, answer.instant());
             reply.send(answer, false, false);
         }
     }
@@ -93,7 +94,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 "addresses",
                 "explain");
         RowReply reply = new RowReply(exchange, scheduler);
-        ReadOptions options = lookupOptions(exchange, request);
+        ReadTarget target = new ReadTarget(server, Paths.table(exchange));
+        ReadOptions options = lookupOptions(target, request);
         Duration maxLag = maxLag(request.integer("max_lag_ms", 0));
         boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
@@ -108,20 +110,20 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             }
             ReadMemory.reserveCount(exchange);
             Count count =
-                    read(exchange, options, maxLag, reader -> reader.count(Paths.index(exchange), condition, options));
+                    read(target, options, maxLag, reader -> reader.count(Paths.index(exchange), condition, options));
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
                     .put("count", count.count())
                     .putPOJO("stats", count.stats());
-            nameSnapshot(exchange, count.instant());
+            nameSnapshot(exchange, target, count.instant());
             exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
-        Supplier<Answer> lookup = () ->
-                read(exchange, options, maxLag, reader -> reader.lookup(Paths.index(exchange), condition, options));
+        Supplier<Answer> lookup =
+                () -> read(target, options, maxLag, reader -> reader.lookup(Paths.index(exchange), condition, options));
         try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
-            nameSnapshot(exchange, answer.instant());
+            nameSnapshot(exchange, target, answer.instant());
             reply.send(answer, true, explain);
         }
     }
@@ -137,44 +139,34 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
 
     private Verification verify(Exchange exchange) {
         Fields request = exchange.fields("at", "snapshot_id");
+        ReadTarget target = new ReadTarget(server, Paths.table(exchange));
         Optional<Long> at = instant(
-                exchange,
-                request.integer("at", 0),
-                FollowRoutes.snapshotId(request),
-                Optional.empty(),
-                Optional.empty());
+                target, request.integer("at", 0), FollowRoutes.snapshotId(request), Optional.empty(), Optional.empty());
         ReadMemory.reserveVerify(exchange, server.table(Paths.table(exchange)));
         return read(
-                exchange,
+                target,
                 at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),
                 Duration.ZERO,
                 reader -> reader.verify(Paths.index(exchange), at.orElse(null)));
     }
 
-    private void nameSnapshot(Exchange exchange, long instant) {
-        server.source(Paths.table(exchange))
-                .snapshotAt(instant)
-                .ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
+    private static void nameSnapshot(Exchange exchange, ReadTarget target, long instant) {
+        target.snapshotAt(instant).ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
     }
 
     private static Duration maxLag(Optional<Long> millis) {
         return Duration.ofMillis(millis.orElse(0L));
     }
 
-    private <T> T read(Exchange exchange, ReadOptions options, Duration maxLag, Function<TableReader, T> question) {
-        String table = Paths.table(exchange);
-        return CurrentTable.call(server, table, () -> {
-            if (options.at() == null && options.after() == null) {
-                server.source(table).catchUpWithin(maxLag);
-            }
-            return question.apply(server.reader(table));
-        });
+    private static <T> T read(
+            ReadTarget target, ReadOptions options, Duration maxLag, Function<TableReader, T> question) {
+        return target.read(options.at() == null && options.after() == null ? maxLag : null, question);
     }
 
-    private ReadOptions lookupOptions(Exchange exchange, Fields request) {
+    private ReadOptions lookupOptions(ReadTarget target, Fields request) {
         ReadOptions options = options(
                 instant(
-                        exchange,
+                        target,
                         request.integer("at", 0),
                         FollowRoutes.snapshotId(request),
                         request.optionalText("at_time"),
@@ -207,7 +199,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
     }
 
     private Optional<Long> instant(
-            Exchange exchange,
+            ReadTarget target,
             Optional<Long> at,
             Optional<Long> snapshot,
             Optional<String> time,
@@ -219,8 +211,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             // A later page stays at the first one's instant, though a later one may stand for the snapshot by now.
             return after.isPresent()
                     ? Optional.empty()
-                    : Optional.of(
-                            server.source(server.table(Paths.table(exchange))).instantOf(snapshot.get()));
+                    : Optional.of(server.source(target.table()).instantOf(snapshot.get()));
         }
         if (time.isEmpty()) {
             return at;
@@ -233,6 +224,6 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             // A later page stays at the first one's instant, though the time may stand for a newer one by now.
             return Optional.empty();
         }
-        return Optional.of(timeTravel.instantAt(Paths.table(exchange), moment));
+        return Optional.of(timeTravel.instantAt(target.table(), moment));
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
@@ -16,9 +17,16 @@ import org.jspecify.annotations.Nullable;
  * usually shows that, and a header that says which table and instant the client has seen always does.
  *
  * @param seen null if the request has no such header
+ * @param firstSeen what the client had seen before its first attempt, if this is a repeat that says so
  */
-record Target(Server server, TableState table, @Nullable Long seen, Caller caller) {
+record Target(
+        Server server,
+        TableState table,
+        @Nullable Long seen,
+        @Nullable Long firstSeen,
+        Caller caller) {
     private static final String HEADER = "Tidemark-Seen";
+    private static final String FIRST_HEADER = "Tidemark-First-Seen";
     private static final Pattern FORM = Pattern.compile("([^:]+):([0-9]{1,18})");
 
     static Target of(Server server, Exchange exchange) {
@@ -26,7 +34,12 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
         return new Target(
                 server,
                 table,
-                exchange.header(HEADER).map(text -> instantIn(text, table)).orElse(null),
+                exchange.header(HEADER)
+                        .map(text -> instantIn(HEADER, text, table))
+                        .orElse(null),
+                exchange.header(FIRST_HEADER)
+                        .map(text -> instantIn(FIRST_HEADER, text, table))
+                        .orElse(null),
                 exchange::clientWaiting);
     }
 
@@ -35,6 +48,9 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
     }
 
     long execute(Command command) {
+        if (firstSeen != null && command instanceof Alteration repeat) {
+            server.refuseIfOvertaken(table, repeat, firstSeen);
+        }
         return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
     }
 
@@ -47,10 +63,10 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
         }
     }
 
-    private static long instantIn(String header, TableState table) {
+    private static long instantIn(String name, String header, TableState table) {
         Matcher parts = FORM.matcher(header);
         if (!parts.matches()) {
-            throw ErrorCode.INVALID.error("Invalid " + HEADER + " '" + header
+            throw ErrorCode.INVALID.error("Invalid " + name + " '" + header
                     + "': give the table's id and instant, as in " + table.id() + ":" + table.instant());
         }
         if (!parts.group(1).equals(table.id())) {
@@ -60,7 +76,7 @@ record Target(Server server, TableState table, @Nullable Long seen, Caller calle
         long instant = Long.parseLong(parts.group(2));
         if (instant > table.instant()) {
             throw ErrorCode.INVALID.error(
-                    "Invalid " + HEADER + " '" + header + "': the latest instant is " + table.instant());
+                    "Invalid " + name + " '" + header + "': the latest instant is " + table.instant());
         }
         return instant;
     }

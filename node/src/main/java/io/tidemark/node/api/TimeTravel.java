@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.SequencerClock;
+import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.TableState;
@@ -26,21 +27,22 @@ final class TimeTravel {
         this.scheduler = scheduler;
     }
 
-    long instantAt(String name, Instant moment) {
+    /** @param table as it was when the request had arrived */
+    long instantAt(TableState table, Instant moment) {
         long millis = TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, moment));
-        TableState table = server.table(name);
         OptionalLong found;
         if (table.following() != null) {
             awaitPast(moment, millis);
             found = server.source(table).instantAt(millis);
         } else {
             if (!PassedTime.includes(table, millis)) {
-                table = awaitSequencerPast(name, moment, millis);
+                table = awaitSequencerPast(table, moment, millis);
             }
             found = table.instantAt(millis);
         }
         if (found.isEmpty()) {
-            throw ErrorCode.EXPIRED.error("Table '" + name + "' retains no instant from " + moment + " or before");
+            throw ErrorCode.EXPIRED.error(
+                    "Table '" + table.name() + "' retains no instant from " + moment + " or before");
         }
         // No rows change between one event and the next, so the oldest instant stands in for the last event before it.
         return Math.max(found.getAsLong(), table.horizon());
@@ -58,16 +60,14 @@ final class TimeTravel {
     }
 
     /** The sequencer stamps each batch by its own clock, and before the put. A resting table is woken to get one. */
-    private TableState awaitSequencerPast(String name, Instant moment, long millis) {
+    private TableState awaitSequencerPast(TableState first, Instant moment, long millis) {
+        TableSource source = server.reader(first).source();
         Duration patience = LONGEST_WAIT;
         while (true) {
-            TableState asked = server.table(name);
+            TableState asked = source.fresh();
             long ownMillis = scheduler.nowMillis();
             OptionalLong told = SequencerClock.millisIn(server.execute(asked, SequencerClock.question(millis)));
-            TableState table = server.table(name);
-            if (!table.id().equals(asked.id())) {
-                continue;
-            }
+            TableState table = source.fresh();
             Event last = lastEventOf(table);
             // A sequencer of 0.3.0 tells no time, but is past its own stamp on an event that was there before it was
             // asked.
@@ -80,7 +80,7 @@ final class TimeTravel {
                 throw millis > Math.max(ownMillis, last.timeMillis())
                         ? inTheFuture(moment, now)
                         : ErrorCode.UNAVAILABLE.error(
-                                "Table '" + name + "' can still get commits with the time " + moment
+                                "Table '" + table.name() + "' can still get commits with the time " + moment
                                         + ", since the clock of its sequencer shows only " + Instant.ofEpochMilli(now)
                                         + ". Try again later, or read by instant, and check the servers' clocks.");
             }

@@ -453,7 +453,7 @@ paths:
     post:
       operationId: limitIndex
       summary: Change a build's rate limit, or lift it with null
-      parameters: [{$ref: "#/components/parameters/seen"}]
+      parameters: [{$ref: "#/components/parameters/seen"}, {$ref: "#/components/parameters/firstSeen"}]
       requestBody:
         required: true
         content:
@@ -663,6 +663,11 @@ components:
       name: Tidemark-Seen
       in: header
       description: The table's id and instant, read before each attempt, as ID:INSTANT. It makes a late copy harmless.
+      schema: {type: string}
+    firstSeen:
+      name: Tidemark-First-Seen
+      in: header
+      description: In a repeat, the Tidemark-Seen of the first attempt. The repeat is refused if it would undo a later setting.
       schema: {type: string}
   responses:
     Upkeep:

@@ -50,25 +50,25 @@ class SkewedTimeTest {
         begin(-1500);
         change();
         Instant moment = Instant.ofEpochMilli(right.nowMillis());
-        long first = travel.instantAt("t", moment);
+        long first = travel.instantAt(server.table("t"), moment);
         change();
-        assertThat(travel.instantAt("t", moment)).isEqualTo(first);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(first);
     }
 
     @Test
     void aTableWithNoSequencerGoesByTheClockOfItsNextOne() {
         begin(-1500);
         Instant moment = Instant.ofEpochMilli(right.nowMillis());
-        long first = travel.instantAt("t", moment);
+        long first = travel.instantAt(server.table("t"), moment);
         change();
-        assertThat(travel.instantAt("t", moment)).isEqualTo(first);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(first);
     }
 
     @Test
     void aFastSequencersOwnTimeIsNotTheFuture() {
         begin(600_000);
         long instant = change();
-        assertThat(travel.instantAt("t", timeOf(instant))).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), timeOf(instant))).isEqualTo(instant);
     }
 
     @Test
@@ -76,7 +76,7 @@ class SkewedTimeTest {
         begin(600_000);
         Instant moment = timeOf(change());
         skewMillis = 0;
-        assertThatThrownBy(() -> travel.instantAt("t", moment))
+        assertThatThrownBy(() -> travel.instantAt(server.table("t"), moment))
                 .isInstanceOfSatisfying(
                         TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
                 .hasMessageContaining("clock");
@@ -87,11 +87,11 @@ class SkewedTimeTest {
         begin(0);
         long instant = change();
         Instant moment = timeOf(instant);
-        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(instant);
         server.handOver();
         // To ask would now end in an error, by this clock or for lack of a sequencer.
         skewMillis = -600_000;
-        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(instant);
     }
 
     @Test
@@ -100,12 +100,12 @@ class SkewedTimeTest {
         long instant = change();
         skewMillis = 0;
         Instant moment = Instant.ofEpochMilli(right.nowMillis());
-        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(instant);
         skewMillis = -60_000;
         change();
         change();
         skewMillis = 0;
-        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(instant);
     }
 
     @Test
@@ -114,7 +114,7 @@ class SkewedTimeTest {
         long instant = change();
         skewMillis = 0;
         Instant moment = Instant.ofEpochMilli(right.nowMillis());
-        assertThat(travel.instantAt("t", moment)).isEqualTo(instant);
+        assertThat(travel.instantAt(server.table("t"), moment)).isEqualTo(instant);
         skewMillis = -60_000;
         server.handOver();
         server.close();
@@ -122,7 +122,8 @@ class SkewedTimeTest {
         server.start();
         change();
         skewMillis = 0;
-        assertThat(new TimeTravel(server, right).instantAt("t", moment)).isEqualTo(instant);
+        assertThat(new TimeTravel(server, right).instantAt(server.table("t"), moment))
+                .isEqualTo(instant);
     }
 
     private Server newServer() {

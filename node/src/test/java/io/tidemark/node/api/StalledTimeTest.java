@@ -47,7 +47,7 @@ class StalledTimeTest {
 
             Instant moment = Instant.ofEpochMilli(scheduler.nowMillis());
             CompletableFuture<Long> found =
-                    scheduler.fork(() -> new TimeTravel(server, scheduler).instantAt("t", moment));
+                    scheduler.fork(() -> new TimeTravel(server, scheduler).instantAt(server.table("t"), moment));
             scheduler.awaitDone(found, Duration.ofMillis(300));
             released.complete(true);
 

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -10,10 +11,18 @@ import java.util.Optional;
 
 /**
  * Maps table names to ids. {@code catalog/NAME/G} holds the id of the G-th table of that name; the next can be created
- * only once that one's own log says that it was dropped.
+ * only once that one's own log says that it was dropped. {@code catalog/@older/NAME/ENDING} repeats an entry that is no longer
+ * among the newest, under the ending of its id.
  */
 public final class Catalog {
+    /** The digits of an id before its ending. */
+    public static final int RANDOM_DIGITS = 16;
+
+    /** Each costs a read, and a table that is made every night has thousands. */
+    private static final int GENERATIONS_SEARCHED = 16;
+
     private static final String FOLDER = "catalog/";
+    private static final String OLDER = FOLDER + "@older/";
     private static final StoredForm<Entry> ENTRY = new StoredForm<>(new Envelope("TMCT", 1), Entry.class);
 
     public record Entry(String name, int generation, String tableId) {}
@@ -38,8 +47,19 @@ public final class Catalog {
         return newest(name, 1).stream().findFirst();
     }
 
+    /** The table of the name, dropped or not, whose id ends so. */
+    public Optional<Entry> withIdEnding(String name, String ending) {
+        List<Entry> newest = newest(name, GENERATIONS_SEARCHED);
+        return newest.stream()
+                .filter(entry -> entry.tableId().endsWith(ending))
+                .findFirst()
+                .or(() -> newest.size() < GENERATIONS_SEARCHED
+                        ? Optional.empty()
+                        : store.stat(OLDER + name + "/" + ending).map(found -> read(found.location())));
+    }
+
     /** The last few tables of the name, newest first. */
-    public List<Entry> newest(String name, int most) {
+    private List<Entry> newest(String name, int most) {
         if (!Names.valid(name)) {
             return List.of();
         }
@@ -51,6 +71,9 @@ public final class Catalog {
 
     /** Returns whether the name and generation now belong to this entry's table. */
     public boolean claim(Entry entry) {
+        if (entry.generation() >= GENERATIONS_SEARCHED) {
+            fileUnderItsEnding(locationOf(entry.name(), entry.generation() - GENERATIONS_SEARCHED));
+        }
         String location = locationOf(entry.name(), entry.generation());
         return store.putIfAbsent(location, ENTRY.encode(entry))
                 || read(location).equals(entry);
@@ -58,6 +81,15 @@ public final class Catalog {
 
     public static String locationOf(String name, int generation) {
         return String.format(Locale.ROOT, "%s%s/%010d", FOLDER, name, generation);
+    }
+
+    private void fileUnderItsEnding(String location) {
+        try {
+            Entry old = read(location);
+            store.putIfAbsent(OLDER + old.name() + "/" + old.tableId().substring(RANDOM_DIGITS), ENTRY.encode(old));
+        } catch (DamagedObjectException lost) {
+            // The entry of a table that is long gone must not block its name.
+        }
     }
 
     private Entry read(String location) {

@@ -148,7 +148,16 @@ public final class TableLog {
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
-        witness.forgetThrough(checkpointSlot);
+    }
+
+    /**
+     * For a table that rests or is dropped. Any other keeps the witnesses of trimmed slots until its sequencer tidies them,
+     * since they show a trim whose boundary was lost at once.
+     */
+    public void keepOnlyACheckpoint(Head head) {
+        writeCheckpoint(head);
+        trimThrough(head.slot());
+        witness.forgetThrough(head.slot());
     }
 
     /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */

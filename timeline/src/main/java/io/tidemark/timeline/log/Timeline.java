@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,11 @@ public final class Timeline {
         }
         losses.noteInStep();
         return head;
+    }
+
+    /** Whether such a record lies between the instant and the known head. True too if that part of the log is trimmed. */
+    public boolean mayHaveRecorded(Predicate<Change> wanted, long afterInstant) {
+        return RecentRecords.mayInclude(log, scheduler, known(), afterInstant, wanted);
     }
 
     boolean hadReached(long slot) {

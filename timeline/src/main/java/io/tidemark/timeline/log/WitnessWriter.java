@@ -69,7 +69,7 @@ final class WitnessWriter {
         }
     }
 
-    /** What this leaves goes with the next, or when the log is trimmed. */
+    /** What this leaves goes with the next, or when the table rests. */
     private void tidyIfDue() {
         long through;
         synchronized (this) {

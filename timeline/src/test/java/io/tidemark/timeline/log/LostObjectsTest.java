@@ -302,6 +302,22 @@ class LostObjectsTest {
     }
 
     @Test
+    void aBoundaryThatIsLostAtOnceHidesNoTrim() {
+        Sequencer sequencer = lead(store);
+        Timeline follower = follower(store);
+        follower.fresh();
+        record(sequencer, "a");
+        long latest = record(sequencer, "b");
+        trimToTheEnd();
+        lose("log/t1/boundaries/");
+
+        assertMisses(slot(3), follower::fresh);
+
+        pause();
+        assertThat(follower.fresh().state().instant()).isEqualTo(latest);
+    }
+
+    @Test
     void aDeposedSequencersSlotAndCheckpointHideNoTrim() {
         Sequencer paused = lead(store);
         Timeline lagging = follower(store);
@@ -351,9 +367,10 @@ class LostObjectsTest {
     }
 
     @Test
-    void trimmingKeepsOnlyTheNewestWitness() {
+    void aRestingTableKeepsOnlyTheNewestWitness() {
         record(lead(store), "a");
-        trimToTheEnd();
+        Timeline resting = follower(store);
+        resting.log().keepOnlyACheckpoint(resting.fresh());
         assertThat(store.list(WITNESS, 9)).hasSize(1);
 
         lose("log/t1/");

@@ -45,7 +45,11 @@ final class CommandAttempts {
         }
         if (stamped && command instanceof Alteration alteration) {
             TableState now = timeline.fresh().state();
-            outOfDate = !now.header().dropped() && alteration.overtaken(atArrival, now);
+            outOfDate = !now.header().dropped()
+                    && (alteration.overtaken(atArrival, now)
+                            || alteration.wouldUndoAnyAfter(atArrival.instant(), timeline));
+            // The next attempt need not search that part of the log again.
+            atArrival = now;
             return now.instant();
         }
         stamped = true;

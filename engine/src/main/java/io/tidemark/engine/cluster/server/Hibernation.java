@@ -100,8 +100,7 @@ record Hibernation(Host host, Timeline timeline) {
         long visit = Math.min(now + pause.toMillis(), nextErasure(state, now));
         // The log holds index values, and no sequencer will be there to trim it.
         Head head = timeline.known();
-        timeline.log().writeCheckpoint(head);
-        timeline.log().trimThrough(head.slot());
+        timeline.log().keepOnlyACheckpoint(head);
         host.wakeSchedule().add(new WakeSchedule.Entry(visit, state.instant(), state.id()));
     }
 

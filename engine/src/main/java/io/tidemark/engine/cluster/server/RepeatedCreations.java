@@ -9,11 +9,6 @@ import java.util.function.Supplier;
 
 /** Lets all copies of a request make one table between them, even if that one has been dropped since. */
 record RepeatedCreations(Host host, HostedTables tables) {
-    private static final int RANDOM_DIGITS = 16;
-
-    /** Each costs a read, and a table that is made every night has thousands. */
-    private static final int GENERATIONS_SEARCHED = 16;
-
     FreeName bind(String name, FreeName vacancy, Caller caller) {
         if (madeBy(name, caller).isPresent()) {
             throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
@@ -39,13 +34,11 @@ record RepeatedCreations(Host host, HostedTables tables) {
 
     private Optional<String> madeBy(String name, Caller caller) {
         return idEnding(caller)
-                .flatMap(ending -> host.liveNames().catalog().newest(name, GENERATIONS_SEARCHED).stream()
-                        .map(Catalog.Entry::tableId)
-                        .filter(id -> id.endsWith(ending))
-                        .findFirst());
+                .flatMap(ending -> host.liveNames().catalog().withIdEnding(name, ending))
+                .map(Catalog.Entry::tableId);
     }
 
     private static Optional<String> idEnding(Caller caller) {
-        return caller.requestTag().map(tag -> tag.substring(RANDOM_DIGITS));
+        return caller.requestTag().map(tag -> tag.substring(Catalog.RANDOM_DIGITS));
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.engine.cluster.rpc.Machines;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
+import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.index.KeptEntries;
@@ -235,6 +236,14 @@ public final class Server implements AutoCloseable {
     /** As by name, but it undoes nothing that came after this state, and leaves a later table of the name alone. */
     public long execute(TableState table, Command command, Caller caller) {
         return tables.hosted(table.id()).execute(command, table, caller);
+    }
+
+    /** For a client's repeat, whose first attempt came after that instant. */
+    public void refuseIfOvertaken(TableState table, Alteration repeat, long firstSeen) {
+        if (repeat.wouldUndoAnyAfter(firstSeen, tables.hosted(table.id()).timeline())) {
+            throw ErrorCode.REFUSED.error("Another request may have changed this setting since instant " + firstSeen
+                    + ", and a repeat would undo that");
+        }
     }
 
     /** As {@link #table}, for a drop that gives only a name. */

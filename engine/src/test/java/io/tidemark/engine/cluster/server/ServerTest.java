@@ -288,6 +288,36 @@ class ServerTest {
     }
 
     @Test
+    void aRepeatDoesNotUndoTheReturnToAnEarlierSetting() {
+        long index = first.execute("t", slowBuild("a"));
+        TableState atArrival = first.table("t");
+        second.execute("t", new LimitIndex(index, 7));
+        second.execute("t", setProperty("owner", "wrong"));
+        second.execute("t", new LimitIndex(index, atArrival.index(index).maxRowsPerSecond()));
+        second.execute("t", new AlterTable(new TableAltered(null, Map.of(), List.of("owner"))));
+        for (int later = 0; later < 40; later++) {
+            second.execute("t", setProperty("team", "t" + later));
+        }
+
+        assertOutOfDate(atArrival, new LimitIndex(index, 7));
+        assertOutOfDate(atArrival, setProperty("owner", "wrong"));
+        second.execute("t", new Clean(0L, false));
+        assertOutOfDate(atArrival, new LimitIndex(index, 7));
+    }
+
+    @Test
+    void aSettingFromBeforeARequestDoesNotStopItsRepeat() {
+        long index = first.execute("t", slowBuild("a"));
+        second.execute("t", new LimitIndex(index, 2));
+        TableState atArrival = first.table("t");
+        second.execute("t", setProperty("team", "parcels"));
+
+        first.execute(atArrival, new LimitIndex(index, 7));
+
+        assertThat(first.table("t").index(index).maxRowsPerSecond()).isEqualTo(7);
+    }
+
+    @Test
     void aServerThatStallsStillMakesAChangeThatNothingOvertook() {
         TableState atArrival = first.table("t");
         second.execute("t", setProperty("owner", "new"));

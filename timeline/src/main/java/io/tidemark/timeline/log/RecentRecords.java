@@ -1,0 +1,45 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.change.Change;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Searches a log backwards, for what two states cannot show: a change that a later one has taken back. */
+final class RecentRecords {
+    private static final int PARALLEL_READS = 32;
+
+    private RecentRecords() {}
+
+    /** As {@link Timeline#mayHaveRecorded}, up to this head. */
+    static boolean mayInclude(TableLog log, Scheduler scheduler, Head end, long after, Predicate<Change> wanted) {
+        // Each record takes at least one instant.
+        long unread = end.state().instant() - after;
+        long slot = end.slot();
+        String token = end.token();
+        while (unread > 0 && slot > 0) {
+            List<Long> slots = LongStream.iterate(slot, earlier -> earlier > 0, earlier -> earlier - 1)
+                    .limit(Math.min(unread, PARALLEL_READS))
+                    .boxed()
+                    .toList();
+            for (Optional<byte[]> bytes : scheduler.map(slots, PARALLEL_READS, log::read)) {
+                Batch batch = bytes.isEmpty() ? null : TableLog.decode(bytes.get(), log.slot(slot));
+                // A deposed sequencer may have filled a trimmed slot.
+                if (batch == null
+                        || !batch.token().equals(token)
+                        || batch.changes().reversed().stream().limit(unread).anyMatch(wanted)) {
+                    return true;
+                }
+                unread -= batch.changes().size();
+                if (unread <= 0) {
+                    return false;
+                }
+                token = batch.previousToken();
+                slot--;
+            }
+        }
+        return false;
+    }
+}
