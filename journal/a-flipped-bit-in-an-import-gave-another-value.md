@@ -26,3 +26,7 @@ whole read in the background, one request more for a node's first read, and up t
 
 A flip before the first read leaves a valid file with another value, which its writer could have meant, so no check can find it. Reading each file whole at its commit would only move that moment, and an import of 120 TB would first read all of it.
 A larger limit than 4 MiB would pass `known-bugs/operator/46` and leave the same gap for the next size, so the limit stays. An owner who can afford the read closes the gap with `repair --digest`.
+
+Taking the limit away was tried. The commit took the digest of every file with no page CRCs, and readers took the sums themselves. The script and its control passed. For 16 files of 64 MB in the page cache, on four busy cores, the import went from 0.14 to 0.72 s,
+and a node's first lookup in all of them from 0.35 to 1.3 s, in one run each. Both now grow with the bytes. At that rate 120 TB take 19 hours, and a commit is given only 0.2 s for each file beyond the 64th, so large imports that work today would
+time out. It was not kept.

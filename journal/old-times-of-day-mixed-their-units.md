@@ -19,3 +19,7 @@ and a plain number of nanoseconds that a careful writer sent. Refusing every suc
 
 For files that an earlier release compacted (`operator/47`), the state keeps neither their paths nor their units. The list of released files has some paths, but only for keyed tables or dead rows, and not which release imported them.
 By their footers alone, a table whose two units 0.3.0 converted rightly would be refused for good. A guard that also looked for numbers too large for microseconds could prove some mixtures with nanoseconds, while the originals exist. It was not built.
+
+Both were checked on the real releases. For `operator/60`, 0.3.0 stored the very same bytes for an upload of 01:00 in nanoseconds and for one of the plain number 3,600,000,000. For `operator/47`, its compaction wrote the very same bytes from
+the two files of times and from two files of those plain numbers. Each second table is right, so nothing in the rows can tell. Only the originals of `operator/47` differ, which their owner may delete once they are released. A guard that read them
+would also refuse a table that was mended by writing its rows again, so it stays unbuilt.
