@@ -418,7 +418,37 @@ class ImportedValuesTest {
         assertThat(shell.rows("scan written")).containsExactly("90000", "90000");
     }
 
-    /** These were written by pyarrow. Durations are in the column {@code took}, and last 90 seconds. */
+    @Test
+    void aFirstFileWithNoDurationHidesNoOtherFilesUnit() throws IOException {
+        copy("durations-null-us.parquet", "late/1");
+        copy("durations-ms.parquet", "late/2");
+        copy("durations-ns.parquet", "late/3");
+        shell.ok("table create lateunit took:long");
+
+        shell.fails(ExitCode.INVALID, "import lateunit lake/late", "'took'", "nanoseconds", "milliseconds");
+    }
+
+    @Test
+    void durationsOfFastparquetCountMicroseconds() throws IOException {
+        copy("durations-ns.parquet", "engines/arrow");
+        copy("durations-fastparquet.parquet", "engines/fast");
+        shell.ok("import arrowfirst lake/engines/arrow.parquet");
+        shell.ok("table create fastfirst took:long");
+        shell.ok("write fastfirst lake/engines/fast.parquet");
+
+        for (String command : List.of(
+                "import bothengines lake/engines",
+                "import arrowfirst lake/engines/fast.parquet",
+                "write arrowfirst lake/engines/fast.parquet",
+                "import fastfirst lake/engines/arrow.parquet",
+                "write fastfirst lake/engines/arrow.parquet")) {
+            shell.fails(ExitCode.INVALID, command, "'took'", "nanoseconds", "microseconds");
+        }
+        shell.ok("import fastfirst lake/engines/fast.parquet");
+        assertThat(shell.rows("scan fastfirst")).containsExactly("90000000", "90000000");
+    }
+
+    /** These were written by pyarrow, unless their name says otherwise. Durations are in the column {@code took}, and last 90 seconds. */
     private static void copy(String resource, String name) throws IOException {
         Path file = folder.resolve("lake/" + name + ".parquet");
         Files.createDirectories(file.getParent());

@@ -131,8 +131,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
         Map<String, String> durations = new TreeMap<>(unitsByField);
         durations.values().removeIf(TimesOfDay.IN_UPLOAD::equals);
+        // A duration in microseconds may be one that fastparquet has stored as a time of day.
         List<String> timesOfDay = unitsByField.keySet().stream()
-                .filter(field -> !durations.containsKey(field))
+                .filter(field ->
+                        durations.getOrDefault(field, TimesOfDay.MICROSECONDS).equals(TimesOfDay.MICROSECONDS))
                 .toList();
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
         units.add("the Parquet file", durations);
@@ -163,17 +165,20 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return DurationUnits.Earlier.NOTHING;
     }
 
-    /** Most commits have neither values in paths nor durations, and their first file is taken to show the latter. */
+    /** Most commits have neither values in paths nor durations, and are passed on as they are. */
     private boolean needsFooters(TableState table, List<String> files, List<String> named) {
         return Stream.concat(files.stream(), named.stream())
                         .anyMatch(file ->
                                 file.contains("=") && PathValues.of(file).namesAny(table.schema()))
                 || DurationUnits.anyIn(table.header().properties())
                 || times(table).anyOdd(table)
-                || !context.parquet()
-                        .outlineOf(files.getFirst())
-                        .durationUnits()
-                        .isEmpty();
+                || context.scheduler()
+                        .map(files, PARALLEL_READS, this::hasDurations)
+                        .contains(true);
+    }
+
+    private boolean hasDurations(String file) {
+        return !context.parquet().outlineOf(file).durationUnits().isEmpty();
     }
 
     private String realPath(Schema schema, String named) {

@@ -40,10 +40,15 @@ public record FileOutline(
                 .map(chunk -> chunk.getPath_in_schema().get(0).toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
         Map<String, String> units = new TreeMap<>(ArrowDurations.unitsOf(metadata));
+        String writer = Objects.requireNonNullElse(metadata.getCreated_by(), "");
+        // fastparquet writes no times of day, and gives their type to durations.
+        if (writer.startsWith("fastparquet")) {
+            units.putAll(TimesOfDay.unitsOf(fields));
+        }
         units.keySet().removeIf(field -> !liesIn(filled, field));
         return new FileOutline(
                 fields,
-                Objects.requireNonNullElse(metadata.getCreated_by(), ""),
+                writer,
                 units,
                 filled,
                 metadata.getSchema().stream()

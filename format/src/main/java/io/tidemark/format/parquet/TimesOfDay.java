@@ -26,9 +26,14 @@ public final class TimesOfDay {
 
     /** By field, the unit that the file stores. A column of only nulls has none. */
     public static Map<String, String> unitsIn(FileOutline file) {
-        Map<String, String> units = new TreeMap<>();
-        file.fields().forEach(field -> collect(field, lower(field.name()), units));
+        Map<String, String> units = unitsOf(file.fields());
         units.keySet().removeIf(field -> !file.mayHoldValuesOf(field));
+        return units;
+    }
+
+    static Map<String, String> unitsOf(List<FileField> fields) {
+        Map<String, String> units = new TreeMap<>();
+        fields.forEach(field -> collect(field, lower(field.name()), units));
         return units;
     }
 

@@ -83,7 +83,7 @@ public final class RowInput {
                 .rows(columns, memory));
         FileOutline outline = blamingInput(() -> files.outlineOf(location));
         Map<String, String> units = new TreeMap<>(outline.durationUnits());
-        TimesOfDay.unitsIn(outline).keySet().forEach(field -> units.put(field, TimesOfDay.IN_UPLOAD));
+        TimesOfDay.unitsIn(outline).keySet().forEach(field -> units.putIfAbsent(field, TimesOfDay.IN_UPLOAD));
         if (!units.isEmpty()) {
             onDurations.accept(units);
         }
