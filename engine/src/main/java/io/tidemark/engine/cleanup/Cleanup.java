@@ -279,12 +279,29 @@ public final class Cleanup {
         List<String> plans = listings.of(state, state.paths().plans(), effort);
         List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
         Set<String> oldCopies = oldCopiesOfRows(state, plans);
+        Set<String> ofLostHistory = ofLostHistory(state, plans);
         return new Doomed(
                 state.instant(),
                 Stream.of(uploads, work, plans, iceberg, incoming)
                         .flatMap(List::stream)
-                        .filter(location -> garbage.test(location) || oldCopies.contains(location))
+                        .filter(location -> garbage.test(location)
+                                || oldCopies.contains(location)
+                                || ofLostHistory.contains(location))
                         .toList());
+    }
+
+    /** A plan may be newer than the state that the round began with, but not than one that is confirmed after the listing. */
+    private Set<String> ofLostHistory(TableState state, List<String> plans) {
+        List<String> ahead = plans.stream()
+                .filter(location -> PlanObjects.isAhead(state, location))
+                .toList();
+        if (ahead.isEmpty()) {
+            return Set.of();
+        }
+        TableState latest = term.confirmedState();
+        return ahead.stream()
+                .filter(location -> PlanObjects.isAhead(latest, location) || PlanObjects.outdated(latest, location))
+                .collect(Collectors.toSet());
     }
 
     /** A copy's name has the time of its planner's clock, so it must also have been there for as long as a query may run. */

@@ -252,8 +252,10 @@ public record Unerased(NodeContext node, TableState state) {
                             location,
                             Reason.RETAINED,
                             0,
-                            "a query of an older instant left it: run `tidemark clean --retain 0s --purge`"))
-                    .filter(_ -> PlanObjects.outdated(state, location) || PlanObjects.predatesACommit(state, location));
+                            "a query of another instant left it: run `tidemark clean --retain 0s --purge`"))
+                    .filter(_ -> PlanObjects.outdated(state, location)
+                            || PlanObjects.predatesACommit(state, location)
+                            || PlanObjects.isAhead(state, location));
         }
         if (location.startsWith(paths.released())) {
             return Optional.of(pathValuesIn(location))

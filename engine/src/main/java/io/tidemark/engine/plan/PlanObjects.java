@@ -3,6 +3,7 @@ package io.tidemark.engine.plan;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -17,13 +18,15 @@ public final class PlanObjects {
     /** A table that is never written would otherwise keep a copy of every answer. */
     private static final Duration LIFE_OF_ROWS = Duration.ofHours(6);
 
-    private static final Pattern ROWS = Pattern.compile("rows-([0-9]{1,18})-([0-9]{1,18})-.*");
+    private static final Pattern ROWS = Pattern.compile("rows-([0-9]{1,18})-([0-9]{1,18})-(?:of([0-9]+)-)?.*");
     private static final Pattern BOUNDS = Pattern.compile("bounds-([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,9})-.*");
 
     private PlanObjects() {}
 
+    /** The fingerprint tells it from a copy of that instant in a history that was lost. */
     static String rows(TableState state, long instant, long nowMillis, String unique) {
-        return state.paths().plans() + "rows-" + instant + "-" + nowMillis + "-" + unique + ".parquet";
+        return state.paths().plans() + "rows-" + instant + "-" + nowMillis + "-of"
+                + SnapshotIds.fingerprintAt(state, instant) + "-" + unique + ".parquet";
     }
 
     /** For all the files in a range of ids. Their locations tell them from those of a table that was restored from a backup. */
@@ -34,11 +37,11 @@ public final class PlanObjects {
                 + files.getLast().id() + "-" + files.size() + "-" + Integer.toHexString(identity);
     }
 
-    /** Whether it has values from an instant or a file that has expired. That never ceases to be so. */
+    /** Whether it has values from an instant or a file that has expired or was lost. That never ceases to be so. */
     public static boolean outdated(TableState state, String location) {
         Matcher rows = named(ROWS, state, location);
         if (rows.matches()) {
-            return Long.parseLong(rows.group(1)) < state.horizon();
+            return Long.parseLong(rows.group(1)) < state.horizon() || isOfAnotherHistory(state, rows);
         }
         Matcher bounds = named(BOUNDS, state, location);
         if (!bounds.matches()) {
@@ -51,6 +54,23 @@ public final class PlanObjects {
                                 .subMap(Long.parseLong(bounds.group(1)), last + 1)
                                 .size()
                         < Integer.parseInt(bounds.group(3));
+    }
+
+    private static boolean isOfAnotherHistory(TableState state, Matcher rows) {
+        long instant = Long.parseLong(rows.group(1));
+        return rows.group(3) instanceof String fingerprint
+                && state.horizon() <= instant
+                && instant <= state.instant()
+                && !fingerprint.equals(Long.toString(SnapshotIds.fingerprintAt(state, instant)));
+    }
+
+    /** Whether it names an instant or a file that is yet to come. If it is older than the state, its history was lost. */
+    public static boolean isAhead(TableState state, String location) {
+        Matcher rows = named(ROWS, state, location);
+        Matcher bounds = named(BOUNDS, state, location);
+        return (rows.matches() && Long.parseLong(rows.group(1)) > state.instant())
+                || (bounds.matches()
+                        && Long.parseLong(bounds.group(2)) >= state.files().nextId());
     }
 
     /** Whether it has rows that a later commit may have deleted. */
