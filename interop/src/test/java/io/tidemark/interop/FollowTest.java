@@ -720,6 +720,32 @@ class FollowTest {
         }
     }
 
+    @Test
+    void timeTravelKeepsTheGuardsOfAFloatThatWasRenamedOrWidenedSince() throws IOException {
+        Schema schema = new Schema(optional(1, "x", Types.FloatType.get()), optional(2, "w", Types.FloatType.get()));
+        source = lake.createTable(TableIdentifier.of("db", name), schema);
+        files = new SourceFiles(source);
+        float infinity = Float.POSITIVE_INFINITY;
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {infinity, infinity})))
+                .commit();
+        long before = current();
+        source.updateSchema()
+                .renameColumn("x", "y")
+                .updateColumn("w", Types.DoubleType.get())
+                .commit();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {1f, 1.0})))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+
+        assertThat(planLikeFlink(before, Expressions.equal("w", infinity))).hasSize(1);
+        assertThat(planLikeFlink(before, Expressions.greaterThan("x", 1f)))
+                .singleElement()
+                .matches(task -> ExpressionParser.toJson(task.residual()).contains("identity"));
+        assertThat(planLikeFlink(before, Expressions.equal("x", infinity))).hasSize(1);
+    }
+
     private List<FileScanTask> planLikeFlink(Long snapshot, Expression filter) throws IOException {
         List<FileScanTask> tasks = new ArrayList<>();
         try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {

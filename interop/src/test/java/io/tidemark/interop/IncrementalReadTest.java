@@ -113,6 +113,39 @@ class IncrementalReadTest {
     }
 
     @Test
+    void aStreamThatRestsOnlyOnAppendsKeepsItsPlaceWhenTheLastCommitExpires() throws IOException {
+        var own = create("quiet", List.of());
+        for (int commit = 1; commit <= 20; commit++) {
+            own.writer().write("w" + commit, rows(1)).instantOrThrow();
+        }
+        own.compact();
+        try (RESTCatalog catalog = connect("streams")) {
+            Table table = load(catalog, "quiet");
+            assertThat(table.currentSnapshot().operation()).isEqualTo("replace");
+            long place = StreamSupport.stream(
+                            SnapshotUtil.currentAncestors(table).spliterator(), false)
+                    .filter(snapshot -> snapshot.operation().equals("append"))
+                    .findFirst()
+                    .orElseThrow()
+                    .snapshotId();
+            assertThat(files(table.newIncrementalAppendScan())).isEqualTo(Collections.nCopies(20, 1L));
+            assertThat(files(table.newScan().useSnapshot(place)).stream()
+                            .mapToLong(rows -> rows)
+                            .sum())
+                    .isEqualTo(20);
+
+            own.clean(Duration.ZERO);
+            own.writer().write("later", rows(2)).instantOrThrow();
+
+            table.refresh();
+            assertThat(files(table.newIncrementalAppendScan().fromSnapshotInclusive(place)))
+                    .containsExactly(2L);
+            assertThatThrownBy(() -> files(table.newIncrementalAppendScan()))
+                    .hasStackTraceContaining("earlier-commits-are-not-listed");
+        }
+    }
+
+    @Test
     void aReaderFromTheStartFailsOnceThatHasExpired() throws IOException {
         var own = create("expired", List.of());
         own.writer().write("first", rows(1)).instantOrThrow();

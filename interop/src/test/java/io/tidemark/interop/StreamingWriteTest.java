@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
@@ -167,6 +168,24 @@ class StreamingWriteTest extends WithJavaCatalog {
                 .addDeletes(keys(table, 1, 1))
                 .commit();
         assertThat(cluster.scan(name)).containsExactly(List.of("1", "new"));
+    }
+
+    @Test
+    void aCommitMayReplaceAndDeleteMoreOfItsOwnRowsThanAServerHoldsAtOnce() throws IOException {
+        Table table = create(Map.of("tidemark.key", "id"));
+        int[] ids = IntStream.range(0, 400_000).toArray();
+        DataFile first = file(table, "first", ids);
+        int[] again = IntStream.range(0, 100).map(i -> i * 4_000).toArray();
+        delta(table)
+                .addRows(first)
+                .addRows(file(table, "second", again))
+                .addDeletes(positions(table, first, ids))
+                .commit();
+
+        assertThat(cluster.scan(name))
+                .containsExactlyInAnyOrderElementsOf(Arrays.stream(again)
+                        .mapToObj(id -> List.of(String.valueOf(id), "second"))
+                        .toList());
     }
 
     @Test

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type.TypeID;
-import org.apache.iceberg.types.Types.NestedField;
 
 /** What a client's library gets wrong, and how a plan gets round that or is refused. */
 public enum Dialect {
@@ -46,11 +45,11 @@ public enum Dialect {
     }
 
     /** The request as the server can plan it. */
-    JsonNode understand(JsonNode request, org.apache.iceberg.Schema schema) {
+    JsonNode understand(JsonNode request, ClientSchemas schemas) {
         if (this == STANDARD || !(request instanceof ObjectNode sent) || !sent.hasNonNull("filter")) {
             return request;
         }
-        return sent.deepCopy().set("filter", new InfiniteLiterals(schema).replacedIn(sent.get("filter")));
+        return sent.deepCopy().set("filter", new InfiniteLiterals(schemas).replacedIn(sent.get("filter")));
     }
 
     /** Whether the client may skip a file, or a test of its rows, by the partition that a plan gives it. */
@@ -89,18 +88,20 @@ public enum Dialect {
      * The filter that the client is to apply. Java skips row groups by comparing UUIDs as signed numbers and telling -0
      * from 0. It skips nothing for a column inside a transform.
      */
-    JsonNode residual(org.apache.iceberg.Schema schema, JsonNode request) {
+    JsonNode residual(ClientSchemas schemas, JsonNode request) {
         if (!request.hasNonNull("filter")) {
             return BooleanNode.TRUE;
         }
         return this != JAVA
                 ? request.get("filter")
-                : new PlanRequest(request).filterWrapping(name -> unsafeToSkipBy(schema, name));
+                : new PlanRequest(request).filterWrapping(name -> unsafeToSkipBy(schemas, name));
     }
 
-    private static boolean unsafeToSkipBy(org.apache.iceberg.Schema schema, String name) {
-        NestedField field = schema.caseInsensitiveFindField(name);
-        return field != null && UNSAFE_TO_SKIP_BY.contains(field.type().typeId());
+    private static boolean unsafeToSkipBy(ClientSchemas schemas, String name) {
+        return schemas.meaningsOf(name).allMatch(field -> field.type().isPrimitiveType())
+                && schemas.meaningsOf(name)
+                        .anyMatch(
+                                field -> UNSAFE_TO_SKIP_BY.contains(field.type().typeId()));
     }
 
     private static void checkPathValueForJava(Column column, ParquetSource file, PlanRequest request) {

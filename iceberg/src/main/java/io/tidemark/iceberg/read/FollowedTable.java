@@ -145,7 +145,7 @@ public final class FollowedTable {
     }
 
     public ObjectNode plan(JsonNode sent, Planning planning) {
-        JsonNode request = planning.dialect().understand(sent, metadata.schema());
+        JsonNode request = planning.dialect().understand(sent, namesIn(sent));
         if (request.hasNonNull("start-snapshot-id") || request.hasNonNull("end-snapshot-id")) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
@@ -239,7 +239,7 @@ public final class FollowedTable {
     private ObjectNode page(List<Planned> tasks, JsonNode request, Dialect dialect, FlinkStop stop) {
         ObjectNode page = Json.object();
         ArrayNode described = page.putArray("file-scan-tasks");
-        JsonNode residual = stop.addTo(dialect.residual(metadata.schema(), request));
+        JsonNode residual = stop.addTo(dialect.residual(namesIn(request), request));
         HiddenPartitions hidden = hiddenFrom(dialect, request, tasks);
         Map<String, Integer> deleteNumbers = new HashMap<>();
         for (Planned task : tasks) {
@@ -398,6 +398,18 @@ public final class FollowedTable {
         } catch (TidemarkException cannotBeFollowed) {
             return false;
         }
+    }
+
+    private ClientSchemas namesIn(JsonNode request) {
+        Snapshot named = request.hasNonNull("snapshot-id")
+                ? metadata.snapshot(request.get("snapshot-id").asLong())
+                : null;
+        return named == null || named.schemaId() == null
+                ? new ClientSchemas(metadata.schema(), metadata.schemas(), metadata.schema())
+                : new ClientSchemas(
+                        metadata.schema(),
+                        schemasOfClient(request, named.snapshotId()),
+                        metadata.schemasById().getOrDefault(named.schemaId(), metadata.schema()));
     }
 
     private List<org.apache.iceberg.Schema> schemasOfClient(JsonNode request, long snapshotId) {

@@ -6,12 +6,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.List;
 import java.util.Set;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type.TypeID;
-import org.apache.iceberg.types.Types.NestedField;
 
 /** JSON has no infinity. Iceberg Java spells it as text that it cannot read back, and PyIceberg as null. */
-record InfiniteLiterals(Schema schema) {
+record InfiniteLiterals(ClientSchemas schemas) {
     private static final Set<String> SPELLINGS = Set.of("Infinity", "-Infinity");
 
     JsonNode replacedIn(JsonNode filter) {
@@ -44,9 +42,7 @@ record InfiniteLiterals(Schema schema) {
         if (PlanRequest.literalsOf(predicate).noneMatch(InfiniteLiterals::isInfinite)) {
             return predicate;
         }
-        NestedField field =
-                schema.findField(name) instanceof NestedField exact ? exact : schema.caseInsensitiveFindField(name);
-        TypeID type = field == null ? TypeID.UNKNOWN : field.type().typeId();
+        TypeID type = schemas.storedTypeOf(name);
         return type == TypeID.FLOAT || type == TypeID.DOUBLE
                 ? new Finite(name, type == TypeID.FLOAT ? Float.MAX_VALUE : Double.MAX_VALUE).of(predicate)
                 : predicate;

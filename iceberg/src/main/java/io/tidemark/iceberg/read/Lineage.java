@@ -36,12 +36,13 @@ final class Lineage {
     /** The parent of a cut chain. Without one, a time before the cut would pass for one before the table's first commit. */
     private static final long UNLISTED_ID = Long.MAX_VALUE;
 
-    /** Tells the id of an overwrite's mark from that of its barrier. */
+    /** Tells the id of an overwrite's mark, or of a compaction's resting place, from that of its barrier. */
     private static final long MARK_BIT = 1L << 61;
 
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
+    private final boolean restingPlaces;
     private final Predicate<Snapshot> listsDeadRowsAsAdded;
     private final List<Listed> chain = new ArrayList<>();
     private final SnapshotTimes times = new SnapshotTimes();
@@ -53,6 +54,7 @@ final class Lineage {
         this.state = state;
         this.folder = folder;
         this.barriers = audience.history() != Audience.History.NOT_READ;
+        this.restingPlaces = audience.history() == Audience.History.LONG && audience.readsAddedFiles(state);
     }
 
     void add(Snapshot snapshot, String manifestList) {
@@ -77,15 +79,14 @@ final class Lineage {
         } else if (afterGap) {
             addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
+        long millis = times.next(snapshot);
+        // While its id is its instant, a server of 0.3.0 may answer the stream's next load.
+        if (restingPlaces && snapshot.compaction() && snapshot.id() != snapshot.instant()) {
+            addRestingPlaceBefore(snapshot, millis, manifestList);
+        }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(parentIdOf(snapshot)) : lastId();
         chain.add(new Listed(
-                snapshot.id(),
-                parent,
-                snapshot.instant(),
-                times.next(snapshot),
-                summary,
-                manifestList,
-                snapshot.timeMillis()));
+                snapshot.id(), parent, snapshot.instant(), millis, summary, manifestList, snapshot.timeMillis()));
     }
 
     List<Listed> snapshots() {
@@ -131,6 +132,21 @@ final class Lineage {
                     Map.of(OPERATION, DataOperations.OVERWRITE, BARRIER, "true"),
                     NOT_AN_APPEND);
         }
+    }
+
+    /**
+     * Spark's stream rests only on an append, and fails once that has expired. This empty one lasts as long as the
+     * compaction, whose rows it has. It also has its time, since a stream from its parent's time would start here.
+     */
+    private void addRestingPlaceBefore(Snapshot compaction, long timeMillis, String manifestList) {
+        chain.add(new Listed(
+                (Long.MAX_VALUE - compaction.id()) ^ MARK_BIT,
+                lastId(),
+                compaction.instant() - 1,
+                timeMillis,
+                Map.of(OPERATION, DataOperations.APPEND, BARRIER, "true", "added-data-files", "0"),
+                manifestList,
+                null));
     }
 
     private void addBarrierBefore(Snapshot snapshot, long timeMillis, String reason) {

@@ -46,7 +46,8 @@ public final class ScanPlanner {
     }
 
     public ObjectNode plan(CatalogTable table, JsonNode sent) {
-        JsonNode request = dialect.understand(sent, table.iceberg().icebergSchema());
+        JsonNode request =
+                dialect.understand(sent, new ClientSchemas(table.iceberg().icebergSchema()));
         if (INCREMENTAL.stream().anyMatch(request::hasNonNull)) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
@@ -64,7 +65,7 @@ public final class ScanPlanner {
 
     private ObjectNode plan(CatalogTable table, Snapshot snapshot, JsonNode request, Expression filter) {
         long at = table.lastInstantOf(snapshot);
-        JsonNode residual = dialect.residual(table.iceberg().icebergSchema(), request);
+        JsonNode residual = dialect.residual(new ClientSchemas(table.iceberg().icebergSchema()), request);
         PlanRequest asked = new PlanRequest(request);
         Selection selection = asked.wantsDeadRows(table.iceberg().icebergSchema())
                 ? null

@@ -23,6 +23,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,27 @@ final class KeyDeletes {
 
     @FunctionalInterface
     private interface KeyVisitor {
-        void visit(ByteBuffer encoded, Object[] key, boolean deleted);
+        /** Returns whether to go on. */
+        boolean visit(ByteBuffer encoded, Object[] key, boolean deleted);
+    }
+
+    /** The keys whose checksum leaves this remainder. */
+    private record Share(int remainder, int shares) {
+        private static final int MOST_SHARES = 1 << 12;
+
+        boolean has(byte[] key) {
+            CRC32C checksum = new CRC32C();
+            checksum.update(key);
+            return checksum.getValue() % shares == remainder;
+        }
+
+        Stream<Share> halves() {
+            if (shares >= MOST_SHARES) {
+                throw ErrorCode.TOO_LARGE.error(
+                        "Cannot take a commit that deletes so many of its own rows. Make checkpoints more often.");
+            }
+            return Stream.of(new Share(remainder, 2 * shares), new Share(remainder + shares, 2 * shares));
+        }
     }
 
     private final NodeContext context;
@@ -102,22 +124,31 @@ final class KeyDeletes {
      */
     List<String> after(List<ParquetSource> data) {
         Map<String, RoaringBitmap> positions = deletedPositions();
-        if (positions.isEmpty()) {
-            return List.of();
+        return positions.isEmpty() ? List.of() : after(data, positions, new Share(0, 1));
+    }
+
+    /** A share whose keys do not fit is halved, and the files are read again for each half. */
+    private List<String> after(List<ParquetSource> data, Map<String, RoaringBitmap> positions, Share share) {
+        endingDeleted.clear();
+        heldBytes = 0;
+        if (!forEachKey(data, positions, share, this::follow)) {
+            return share.halves()
+                    .flatMap(half -> after(data, positions, half).stream())
+                    .toList();
         }
-        forEachKey(data, positions, this::follow);
         if (endingDeleted.isEmpty()) {
             return List.of();
         }
-        forEachKey(data, positions, (encoded, _, deleted) -> {
+        forEachKey(data, positions, share, (encoded, _, deleted) -> {
             if (!deleted && endingDeleted.containsKey(encoded)) {
                 throw Updates.refuse("delete a key's last row and keep an earlier one", "the last row of a key wins");
             }
+            return true;
         });
         return write(endingDeleted.values().iterator(), MOST_PART_BYTES);
     }
 
-    private void follow(ByteBuffer encoded, Object[] key, boolean deleted) {
+    private boolean follow(ByteBuffer encoded, Object[] key, boolean deleted) {
         long bytes = BYTES_BESIDE_A_KEY + 2L * encoded.remaining();
         if (endingDeleted.remove(encoded) != null) {
             heldBytes -= bytes;
@@ -126,10 +157,7 @@ final class KeyDeletes {
             endingDeleted.put(encoded, key);
             heldBytes += bytes;
         }
-        if (heldBytes > MOST_HELD_BYTES) {
-            throw ErrorCode.TOO_LARGE.error(
-                    "Cannot take a commit that deletes so many of its own rows. Make checkpoints more often.");
-        }
+        return heldBytes <= MOST_HELD_BYTES;
     }
 
     private Map<String, RoaringBitmap> deletedPositions() {
@@ -148,16 +176,22 @@ final class KeyDeletes {
         return positions;
     }
 
-    private void forEachKey(List<ParquetSource> data, Map<String, RoaringBitmap> positions, KeyVisitor visitor) {
+    /** Returns whether the visitor saw them all. */
+    private boolean forEachKey(
+            List<ParquetSource> data, Map<String, RoaringBitmap> positions, Share share, KeyVisitor visitor) {
         KeyEncoder encoder = new KeyEncoder(keyColumns);
         for (ParquetSource file : data) {
             RoaringBitmap deleted = positions.getOrDefault(file.location(), new RoaringBitmap());
             Iterator<Object[]> keys = parquet.open(file).rows(keyColumns);
             for (int position = 0; keys.hasNext(); position++) {
                 Object[] key = keys.next();
-                visitor.visit(ByteBuffer.wrap(encoder.encode(key)), key, deleted.contains(position));
+                byte[] encoded = encoder.encode(key);
+                if (share.has(encoded) && !visitor.visit(ByteBuffer.wrap(encoded), key, deleted.contains(position))) {
+                    return false;
+                }
             }
         }
+        return true;
     }
 
     private List<DeleteFile> ofKind(FileContent kind) {
