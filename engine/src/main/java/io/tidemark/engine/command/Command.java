@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 @JsonSubTypes({
     @JsonSubTypes.Type(Commit.class),
     @JsonSubTypes.Type(ReportedCommit.class),
+    @JsonSubTypes.Type(CountRejections.class),
     @JsonSubTypes.Type(AddColumn.class),
     @JsonSubTypes.Type(FollowCommand.class),
     @JsonSubTypes.Type(AlterTable.class),

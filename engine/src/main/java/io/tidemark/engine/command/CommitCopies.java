@@ -1,15 +1,66 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.core.Since;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Counts the copies of each request that a sequencer is working on. While one may still commit, no other can say that it failed. */
+/**
+ * The copies of each request that reach a sequencer. While one may still commit, no other can say that it failed. Once
+ * one has said so, another is let in only if its client has waited since, as that of a new try has.
+ */
 public final class CommitCopies {
-    private final Map<String, Integer> byRequest = new ConcurrentHashMap<>();
+    public static final int FEATURE_LEVEL = 3;
 
-    public Copy enter(String requestId) {
+    /** The reply to a copy that was not let in. No commit has this instant. */
+    public static final long TURNED_AWAY = 0;
+
+    /** Bounds the memory. Ids that share a bucket cost each other only a second attempt. */
+    private static final int BUCKETS = 1 << 14;
+
+    /** A copy's client was still waiting after the term of this epoch had begun and had rejected so many copies. */
+    @Since(FEATURE_LEVEL)
+    public record Awaited(long epoch, long rejections) {}
+
+    private final long epoch;
+    private final Map<String, Integer> byRequest = new HashMap<>();
+    private final Map<Integer, Long> lastRejections = new HashMap<>();
+    private long rejections;
+
+    CommitCopies(long epoch) {
+        this.epoch = epoch;
+    }
+
+    /**
+     * Empty if the copy may be older than a rejection. Those of other terms are not known here.
+     *
+     * @param awaited null from a server of release 0.3.0 or earlier, which cannot say
+     */
+    public synchronized Optional<Copy> enter(String requestId, @Nullable Awaited awaited) {
+        if (awaited != null
+                && (awaited.epoch != epoch
+                        || awaited.rejections < lastRejections.getOrDefault(bucketOf(requestId), 0L))) {
+            return Optional.empty();
+        }
         byRequest.merge(requestId, 1, Integer::sum);
-        return new Copy(requestId);
+        return Optional.of(new Copy(requestId));
+    }
+
+    /** Another term's count would say nothing of this one's rejections. */
+    synchronized long rejectionsIn(long askedEpoch) {
+        return askedEpoch == epoch ? rejections : 0;
+    }
+
+    private static int bucketOf(String requestId) {
+        return Math.floorMod(requestId.hashCode(), BUCKETS);
+    }
+
+    private synchronized boolean leave(String requestId, boolean rejected) {
+        if (rejected) {
+            lastRejections.put(bucketOf(requestId), ++rejections);
+        }
+        return byRequest.computeIfPresent(requestId, (_, copies) -> copies == 1 ? null : copies - 1) == null;
     }
 
     public final class Copy implements AutoCloseable {
@@ -20,16 +71,20 @@ public final class CommitCopies {
             this.requestId = requestId;
         }
 
-        /** Returns whether it was the last. */
-        public boolean leave() {
+        /**
+         * Returns whether it was the last.
+         *
+         * @param rejected its client may hear that the request has failed for good
+         */
+        public boolean leave(boolean rejected) {
             left = true;
-            return byRequest.computeIfPresent(requestId, (_, copies) -> copies == 1 ? null : copies - 1) == null;
+            return CommitCopies.this.leave(requestId, rejected);
         }
 
         @Override
         public void close() {
             if (!left) {
-                leave();
+                leave(false);
             }
         }
     }

@@ -55,6 +55,6 @@ public record Leadership(
                 readPins,
                 follower,
                 new AlterationGate(term),
-                new CommitCopies());
+                new CommitCopies(term.state().leader().epoch()));
     }
 }

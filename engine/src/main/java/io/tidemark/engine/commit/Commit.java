@@ -1,6 +1,7 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
@@ -17,6 +18,7 @@ import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param upsert never treat the files as a keyed table's first import
  * @param catalog holds the files of a commit of the Iceberg catalog. {@code files} then names those that it holds copies of.
  * @param imports the files stay in place until their owner asks otherwise, as those of a table's first import do
+ * @param awaited tells a new try from a copy that was on its way when another was rejected
  */
 public record Commit(
         String requestId,
@@ -33,7 +36,8 @@ public record Commit(
         List<String> files,
         boolean upsert,
         @Nullable CatalogFiles catalog,
-        boolean imports)
+        boolean imports,
+        @Since(CommitCopies.FEATURE_LEVEL) CommitCopies.@Nullable Awaited awaited)
         implements Command {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
     /** Beside other commits, reading the keys of a large file may take a second. */
@@ -50,6 +54,10 @@ public record Commit(
         }
     }
 
+    public Commit(String requestId, List<String> parts, List<String> files, boolean upsert, @Nullable CatalogFiles catalog, boolean imports) {
+        this(requestId, parts, files, upsert, catalog, imports, null);
+    }
+
     public Commit(String requestId, List<String> parts, List<String> files, boolean upsert) {
         this(requestId, parts, files, upsert, null, false);
     }
@@ -60,6 +68,10 @@ public record Commit(
 
     public static Commit of(String requestId, CatalogFiles catalog, boolean upsert) {
         return new Commit(requestId, List.of(), List.of(), upsert, catalog, false);
+    }
+
+    public Commit with(CommitCopies.Awaited since) {
+        return new Commit(requestId, parts, files, upsert, catalog, imports, since);
     }
 
     @Override
@@ -83,7 +95,11 @@ public record Commit(
         if (first.isPresent()) {
             return first.getAsLong();
         }
-        try (CommitCopies.Copy copy = leader.commitCopies().enter(requestId)) {
+        Optional<CommitCopies.Copy> admitted = leader.commitCopies().enter(requestId, awaited);
+        if (admitted.isEmpty()) {
+            return CommitCopies.TURNED_AWAY;
+        }
+        try (CommitCopies.Copy copy = admitted.get()) {
             return loadAndRecord(leader, idAlone, copy, ifRecorded);
         }
     }
@@ -105,7 +121,7 @@ public record Commit(
                     .withFilesJudgedIn(judged)
                     .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
-            boolean last = copy.leave();
+            boolean last = copy.leave(unusable.code() != ErrorCode.UNAVAILABLE);
             TableState confirmed = term.confirmedState();
             // Another server can show a new column before its sequencer hears that the put has landed.
             if (!confirmed.schema().equals(schema)) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.PartToken;
@@ -24,7 +25,7 @@ public record ReportedCommit(Commit commit) implements Command {
     public long run(Leadership leader) {
         AtomicBoolean recorded = new AtomicBoolean();
         long instant = commit.run(leader, () -> recorded.set(true));
-        return recorded.get() || wentIn(leader, instant) ? instant : -instant;
+        return recorded.get() || instant == CommitCopies.TURNED_AWAY || wentIn(leader, instant) ? instant : -instant;
     }
 
     @Override

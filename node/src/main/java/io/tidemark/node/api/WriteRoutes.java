@@ -6,6 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
@@ -37,6 +38,18 @@ record WriteRoutes(
     private static final int FILES_OF_AN_IMPORT = 16;
 
     private static final Duration LONGEST_WAIT_FOR_UNITS = Duration.ofSeconds(5);
+
+    private record PartsCaller(Exchange exchange) implements Caller {
+        @Override
+        public boolean waiting() {
+            return exchange.clientWaiting();
+        }
+
+        @Override
+        public boolean mayHalfClose() {
+            return true;
+        }
+    }
 
     List<Route> routes() {
         return List.of(
@@ -130,7 +143,7 @@ record WriteRoutes(
     /** A part names its table. Files do not, so a late copy could add them to a new table of the same name. */
     private long commitByName(Exchange exchange, Commit commit) {
         if (commit.files().isEmpty()) {
-            return server.execute(Paths.table(exchange), new ReportedCommit(commit));
+            return server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
         }
         // The name is looked up once, so that the table which lets the files in is the one that gets them.
         Target target = Target.of(server, exchange);

@@ -14,6 +14,11 @@ public interface Caller {
 
     boolean waiting();
 
+    /** If so, its request gets a first attempt even when it does not seem to wait. */
+    default boolean mayHalfClose() {
+        return false;
+    }
+
     /** 32 random hex digits that all copies of one request share, if its sender gives them. */
     default Optional<String> requestTag() {
         return Optional.empty();

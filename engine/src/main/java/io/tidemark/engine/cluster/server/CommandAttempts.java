@@ -1,20 +1,33 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.CommitCopies;
+import io.tidemark.engine.command.CountRejections;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of one command that a server sends, attempt by attempt. None undoes what was done after it arrived. */
 final class CommandAttempts {
+    /** How a sequencer of release 0.3.0 or earlier answers a command with a newer part, which it has then not run. */
+    private static final String NOT_UNDERSTOOD = "Cannot decode a Command:";
+
     private final Command command;
     private final Timeline timeline;
     private final Caller caller;
     private @Nullable TableState atArrival;
     private boolean stamped;
     private boolean outOfDate;
+    private boolean sent;
+    private CommitCopies.Awaited awaited = new CommitCopies.Awaited(0, 0);
 
     /** @param atArrival null if the server has not looked yet */
     CommandAttempts(Command command, @Nullable TableState atArrival, Timeline timeline, Caller caller) {
@@ -24,14 +37,58 @@ final class CommandAttempts {
         this.caller = caller;
     }
 
-    Command next() {
+    /**
+     * Makes the next attempt.
+     *
+     * @param sequencer runs a command there
+     */
+    long next(ToLongFunction<Command> sequencer) {
         Command copy = command.asOf(this::stamp);
-        outOfDate |= !caller.waiting();
+        return switch (copy) {
+            case Commit commit -> commit(commit::with, sequencer);
+            case ReportedCommit reported -> commit(since -> new ReportedCommit(reported.commit().with(since)), sequencer);
+            default -> {
+                checkWanted();
+                yield sequencer.applyAsLong(copy);
+            }
+        };
+    }
+
+    private long commit(Function<CommitCopies.Awaited, Command> copy, ToLongFunction<Command> sequencer) {
+        long epoch = timeline.known().state().leader().epoch();
+        if (awaited.epoch() != epoch) {
+            awaited = new CommitCopies.Awaited(epoch, 0);
+        }
+        // Only a look after both numbers are known makes them true.
+        checkWanted();
+        long reply = sendIfUnderstood(copy.apply(awaited), sequencer).orElseGet(() -> sequencer.applyAsLong(command));
+        if (reply != CommitCopies.TURNED_AWAY) {
+            return reply;
+        }
+        long latest = timeline.fresh().state().leader().epoch();
+        awaited = new CommitCopies.Awaited(latest, sendIfUnderstood(new CountRejections(latest), sequencer).orElse(0));
+        throw ErrorCode.UNAVAILABLE.error("Another copy of the request may have been rejected meanwhile. Repeat the request.");
+    }
+
+    /** A table's level rises only minutes after its cluster starts, so this asks the sequencer and not the level. */
+    private static OptionalLong sendIfUnderstood(Command command, ToLongFunction<Command> sequencer) {
+        try {
+            return OptionalLong.of(sequencer.applyAsLong(command));
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.INVALID && String.valueOf(e.getMessage()).startsWith(NOT_UNDERSTOOD)) {
+                return OptionalLong.empty();
+            }
+            throw e;
+        }
+    }
+
+    private void checkWanted() {
+        outOfDate |= (sent || !caller.mayHalfClose()) && !caller.waiting();
+        sent = true;
         if (outOfDate) {
             throw ErrorCode.UNAVAILABLE.error(
                     "The request may be out of date: a later one has overtaken it, or its client has closed the connection. Look at the table again, and repeat it.");
         }
-        return copy;
     }
 
     boolean worthRepeating() {

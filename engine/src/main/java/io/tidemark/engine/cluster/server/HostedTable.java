@@ -267,7 +267,7 @@ final class HostedTable implements TableSource {
         for (int tries = 1; ; tries++) {
             CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
             try {
-                return attempt(copies.next(), inTime);
+                return copies.next(copy -> attempt(copy, inTime));
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(startNanos)

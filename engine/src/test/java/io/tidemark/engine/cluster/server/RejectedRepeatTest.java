@@ -1,0 +1,180 @@
+package io.tidemark.engine.cluster.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.Retention;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A commit that was rejected never appears, though an earlier copy was on its way. A new try of it passes. */
+class RejectedRepeatTest {
+    private static final String FILE = "s3://lake/rows.parquet";
+    private static final Command COMMIT = new ReportedCommit(new Commit("job", List.of(), List.of(FILE), false));
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final Map<String, Server> reachable = new ConcurrentHashMap<>();
+    private final AtomicReference<byte @Nullable []> delayed = new AtomicReference<>();
+    private volatile boolean delaying;
+    private volatile boolean olderSequencer;
+    private Server sequencer;
+    private Server follower;
+
+    @BeforeEach
+    void start() {
+        sequencer = startServer("first");
+        sequencer.createTable(new TableDefinition(
+                "t", Schemas.create(List.of(new ColumnDefinition("n", "long", false)), List.of()), Retention.DEFAULT));
+        write(sequencer);
+        follower = startServer("second");
+    }
+
+    @AfterEach
+    void stop() {
+        reachable.values().forEach(Server::close);
+        scheduler.close();
+    }
+
+    @Test
+    void aDelayedCopyDoesNotCommitAfterItsRepeatWasRejected() {
+        byte[] copy = sendAndGiveUp();
+        assertRejected(sequencer);
+        putFile();
+
+        sequencer.handle(copy);
+        sequencer.handle(copy);
+
+        assertThat(filesInTable()).doesNotContain(FILE);
+    }
+
+    @Test
+    void norDoesItInALaterTerm() {
+        byte[] copy = sendAndGiveUp();
+        assertRejected(sequencer);
+        sequencer.handOver();
+        sequencer.close();
+        write(follower);
+        putFile();
+
+        follower.handle(copy);
+
+        assertThat(filesInTable()).doesNotContain(FILE);
+    }
+
+    @Test
+    void aNewTryPassesOnceTheFileIsThere() {
+        assertRejected(follower);
+        assertRejected(follower);
+        putFile();
+
+        long instant = follower.execute("t", COMMIT);
+
+        assertThat(instant).isPositive().isEqualTo(sequencer.execute("t", COMMIT));
+        assertThat(filesInTable()).containsOnlyOnce(FILE);
+    }
+
+    @Test
+    void aSequencerOfAnEarlierReleaseGetsACommitThatItCanRead() {
+        putFile();
+        olderSequencer = true;
+
+        assertThat(follower.execute("t", COMMIT)).isPositive();
+
+        assertThat(filesInTable()).containsOnlyOnce(FILE);
+    }
+
+    private byte[] sendAndGiveUp() {
+        delaying = true;
+        assertThatThrownBy(() -> follower.execute(follower.table("t"), COMMIT, () -> delayed.get() == null))
+                .hasMessageContaining("closed the connection");
+        delaying = false;
+        return delayed.get();
+    }
+
+    private static void assertRejected(Server server) {
+        assertThatThrownBy(() -> server.execute("t", COMMIT))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID))
+                .hasMessageContaining(FILE);
+    }
+
+    private List<String> filesInTable() {
+        return follower.table("t")
+                .retainedFiles()
+                .map(file -> file.source().location())
+                .toList();
+    }
+
+    private void putFile() {
+        store.put(FILE, store.get(filesInTable().getFirst()));
+    }
+
+    private void write(Server server) {
+        String part = new PartWriter(store, scheduler)
+                .write(
+                        server.table("t").spec(),
+                        PartKind.ROWS,
+                        List.<Object[]>of(new Object[] {1L}).iterator());
+        server.execute("t", new Commit(part, List.of(part), List.of(), false));
+    }
+
+    private Server startServer(String url) {
+        NodeContext node = new NodeContext(
+                scheduler,
+                store,
+                new ReadCache(scheduler, 0),
+                this::deliver,
+                new SimpleMeterRegistry(),
+                Settings.DEFAULT);
+        Server server = new Server(node, url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
+        reachable.put(url, server);
+        server.start();
+        return server;
+    }
+
+    private byte[] deliver(String url, byte[] message, Duration timeout) {
+        if (delaying && Smile.read(message, Message.class) instanceof Message.Forward) {
+            delayed.set(message);
+            throw ErrorCode.UNAVAILABLE.error("No reply in time");
+        }
+        if (olderSequencer
+                && Smile.read(message, Message.class) instanceof Message.Forward forward
+                && FeatureLevel.neededBy(Smile.read(forward.command(), Command.class)) > 2) {
+            return Smile.write(Result.of(() -> Smile.read(Smile.write(Map.of("@type", "Unknown")), Command.class)));
+        }
+        return Optional.ofNullable(reachable.get(url))
+                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
+                .handle(message);
+    }
+}
