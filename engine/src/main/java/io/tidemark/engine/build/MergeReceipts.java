@@ -6,13 +6,17 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Job;
 import io.tidemark.format.part.HashPrefix;
 import io.tidemark.format.run.Shard;
+import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.Segment;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,9 +25,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * <pre>receipt = Envelope("TMRC", 1) of smile(Shards)</pre>
  *
- * @param cutInstant of the segment's cuts, which no other merge shares
+ * @param merge see {@link #nameOf}
  */
-record MergeReceipts(NodeContext node, Job job, long cutInstant) {
+record MergeReceipts(NodeContext node, Job job, String merge) {
     static final int FEATURE_LEVEL = 2;
 
     private static final Envelope ENVELOPE = new Envelope("TMRC", 1);
@@ -38,8 +42,22 @@ record MergeReceipts(NodeContext node, Job job, long cutInstant) {
         node.scheduler().start(() -> node.store().putIfAbsent(location, ENVELOPE.seal(Smile.write(result))));
     }
 
+    /** Instants come again after a log is cut back or restored, so the name also says what is merged and where it is cut. */
+    static String nameOf(Segment segment) {
+        Segment.Cuts cuts = Objects.requireNonNull(segment.cuts());
+        List<Slice> sources = segment.pieceRuns().stream()
+                .flatMap(piece -> piece.shards().stream())
+                .map(Shard::slice)
+                .toList();
+        return cuts.instant() + "-" + UUID.nameUUIDFromBytes(Smile.write(List.of(sources, cuts.points())));
+    }
+
+    static String locationOf(String prefix, String merge, int range) {
+        return HashPrefix.tagged(prefix + merge + "-" + range + ".receipt");
+    }
+
     String locationOf(int range) {
-        return HashPrefix.tagged(job.output().prefix() + cutInstant + "-" + range + ".receipt");
+        return locationOf(job.output().prefix(), merge, range);
     }
 
     /** Completes the ranges whose receipts are there, or soon come. */

@@ -65,7 +65,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         PieceHolders keepers = new PieceHolders(segment, term.board().workerUrls());
         boolean large = Sizes.isLarge(rows, term.settings());
         MergeReceipts receipts = large && term.state().header().level() >= MergeReceipts.FEATURE_LEVEL
-                ? new MergeReceipts(term.node(), job, cuts.instant())
+                ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(segment))
                 : null;
         Map<Integer, CompletableFuture<List<Shard>>> merged = new TreeMap<>();
         List<CompletableFuture<Void>> recorded = new ArrayList<>();

@@ -112,6 +112,34 @@ class InterruptedBuildTest {
     }
 
     @Test
+    void aSuccessorIgnoresTheReceiptsOfALostHistoryWithTheSameInstants() {
+        beginBuildAndHold(ClipPieces.class);
+        Segment now = segment(first);
+        Segment.Cuts cuts = now.cuts();
+        Segment otherCuts = now.cutAt(new Segment.Cuts(
+                cuts.instant(), cuts.points().subList(1, cuts.points().size())));
+        Segment otherRows = Segment.unsorted(now.fromId(), now.toId())
+                .plus(now.pieces().firstEntry().getValue())
+                .cutAt(cuts);
+        String prefix = first.table("t").paths().workPrefix(first.index("t", "i").id());
+        Shards theirs = new Shards(now.pieceRuns().getFirst().shards());
+        for (Segment lost : List.of(otherCuts, otherRows)) {
+            MergeReceipts.leave(node(), MergeReceipts.locationOf(prefix, MergeReceipts.nameOf(lost), 0), theirs);
+            await().atMost(PATIENCE).until(() -> store.stat(MergeReceipts.locationOf(prefix, MergeReceipts.nameOf(lost), 0)).isPresent());
+        }
+        reachable.remove("first").close();
+        release.complete(true);
+        worker.close();
+
+        Server second = startServer("second");
+
+        try (Worker another = new Worker(node(), "another", SLOTS)) {
+            another.start();
+            assertEndsExact(second);
+        }
+    }
+
+    @Test
     void onlyTheDamagedPieceIsSortedAgain() {
         beginBuildAndHold(ClipPieces.class);
         Run lost = segment(first).pieceRuns().getFirst();

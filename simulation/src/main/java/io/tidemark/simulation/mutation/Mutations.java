@@ -272,7 +272,7 @@ final class Mutations {
                     "own-receipts",
                     "A merge takes only the receipts of its own cuts",
                     "Name a receipt by its range alone",
-                    new Edit("MergeReceipts", "prefix() + cutInstant + ", "prefix() + ")),
+                    new Edit("MergeReceipts", "prefix + merge + ", "prefix + ")),
             new Mutation(
                     "confirmed-damage",
                     "A build fails on a data file only if the sequencer cannot read it either",
