@@ -54,7 +54,13 @@ public record Commit(
         }
     }
 
-    public Commit(String requestId, List<String> parts, List<String> files, boolean upsert, @Nullable CatalogFiles catalog, boolean imports) {
+    public Commit(
+            String requestId,
+            List<String> parts,
+            List<String> files,
+            boolean upsert,
+            @Nullable CatalogFiles catalog,
+            boolean imports) {
         this(requestId, parts, files, upsert, catalog, imports, null);
     }
 

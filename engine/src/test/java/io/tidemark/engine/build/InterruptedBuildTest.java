@@ -121,11 +121,14 @@ class InterruptedBuildTest {
         Segment otherRows = Segment.unsorted(now.fromId(), now.toId())
                 .plus(now.pieces().firstEntry().getValue())
                 .cutAt(cuts);
-        String prefix = first.table("t").paths().workPrefix(first.index("t", "i").id());
+        String prefix =
+                first.table("t").paths().workPrefix(first.index("t", "i").id());
         Shards theirs = new Shards(now.pieceRuns().getFirst().shards());
         for (Segment lost : List.of(otherCuts, otherRows)) {
             MergeReceipts.leave(node(), MergeReceipts.locationOf(prefix, MergeReceipts.nameOf(lost), 0), theirs);
-            await().atMost(PATIENCE).until(() -> store.stat(MergeReceipts.locationOf(prefix, MergeReceipts.nameOf(lost), 0)).isPresent());
+            await().atMost(PATIENCE)
+                    .until(() -> store.stat(MergeReceipts.locationOf(prefix, MergeReceipts.nameOf(lost), 0))
+                            .isPresent());
         }
         reachable.remove("first").close();
         release.complete(true);

@@ -46,7 +46,8 @@ final class CommandAttempts {
         Command copy = command.asOf(this::stamp);
         return switch (copy) {
             case Commit commit -> commit(commit::with, sequencer);
-            case ReportedCommit reported -> commit(since -> new ReportedCommit(reported.commit().with(since)), sequencer);
+            case ReportedCommit reported ->
+                commit(since -> new ReportedCommit(reported.commit().with(since)), sequencer);
             default -> {
                 checkWanted();
                 yield sequencer.applyAsLong(copy);
@@ -66,8 +67,10 @@ final class CommandAttempts {
             return reply;
         }
         long latest = timeline.fresh().state().leader().epoch();
-        awaited = new CommitCopies.Awaited(latest, sendIfUnderstood(new CountRejections(latest), sequencer).orElse(0));
-        throw ErrorCode.UNAVAILABLE.error("Another copy of the request may have been rejected meanwhile. Repeat the request.");
+        awaited = new CommitCopies.Awaited(
+                latest, sendIfUnderstood(new CountRejections(latest), sequencer).orElse(0));
+        throw ErrorCode.UNAVAILABLE.error(
+                "Another copy of the request may have been rejected meanwhile. Repeat the request.");
     }
 
     /** A table's level rises only minutes after its cluster starts, so this asks the sequencer and not the level. */
