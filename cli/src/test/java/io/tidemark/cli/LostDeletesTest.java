@@ -136,6 +136,25 @@ class LostDeletesTest {
     }
 
     @Test
+    void aRepairWritesADeleteFileOfTheManifestsAgain() throws IOException {
+        site.shell.ok("delete t --key 1");
+        site.shell.ok("export t before");
+        Path deletes = newest(".parquet");
+        assertThat(deletes.getFileName().toString()).contains("deletes-");
+        byte[] sound = Files.readAllBytes(deletes);
+        byte[] rotten = sound.clone();
+        rotten[60] ^= 1;
+
+        Files.write(deletes, rotten);
+        site.shell.ok("repair t");
+        assertThat(deletes).hasBinaryContent(sound);
+
+        Files.delete(deletes);
+        site.shell.ok("repair t");
+        assertThat(deletes).hasBinaryContent(sound);
+    }
+
+    @Test
     void aLostShardOfTheLogRevivesNoRowThatWasWrittenAgain() throws IOException {
         site.close();
         site = new Site(folder, folder.resolve("store"), "--set=upkeep_millis=3600000", "--set=task_rows=1280");

@@ -23,6 +23,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.types.Comparators;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -36,27 +37,44 @@ public final class MetadataFolder {
 
     private record SizeOf(OwnObject origin) implements CacheKey {}
 
+    private record DigestOf(OwnObject origin) implements CacheKey {}
+
+    private record Checked(OwnObject origin, long round) implements CacheKey {}
+
     private final ObjectStore store;
     private final ReadCache cache;
     private final String folder;
     private final IcebergView view;
     private final boolean mending;
+    private final @Nullable Long checkRound;
 
     public MetadataFolder(ObjectStore store, ReadCache cache, String folder, IcebergView view) {
-        this(store, cache, folder, view, false);
+        this(store, cache, folder, view, false, null);
     }
 
-    private MetadataFolder(ObjectStore store, ReadCache cache, String folder, IcebergView view, boolean mending) {
+    private MetadataFolder(
+            ObjectStore store,
+            ReadCache cache,
+            String folder,
+            IcebergView view,
+            boolean mending,
+            @Nullable Long checkRound) {
         this.mending = mending;
+        this.checkRound = checkRound;
         this.store = store;
         this.cache = cache;
         this.folder = folder;
         this.view = view;
     }
 
-    /** The same folder, but it writes lists again, and the manifests that are damaged or missing. */
+    /** The same folder, but it writes lists again, and the manifests and delete files that are damaged or missing. */
     public MetadataFolder mending() {
-        return new MetadataFolder(store, cache, folder, view, true);
+        return new MetadataFolder(store, cache, folder, view, true, null);
+    }
+
+    /** The same folder, but in each round it reads a delete file before it first hands that out, and mends it. */
+    public MetadataFolder checkingDeletes(long round) {
+        return new MetadataFolder(store, cache, folder, view, false, round);
     }
 
     public boolean isMending() {
@@ -86,7 +104,7 @@ public final class MetadataFolder {
         long[] sum = {data.location().hashCode()};
         dead.forEach((int position) -> sum[0] = Long.rotateLeft(sum[0] ^ position, 29) * ODD_MIXER);
         String name = forThisAddress("deletes-" + fileId + "-" + Long.toHexString(sum[0]) + ".parquet");
-        long size = ensure(name, () -> PositionDeletes.encode(data.location(), dead));
+        long size = ensureDeletes(name, () -> PositionDeletes.encode(data.location(), dead));
         return view.deleteFile(data, path(name), size, dead.getCardinality());
     }
 
@@ -103,7 +121,7 @@ public final class MetadataFolder {
                 .withPath(path(name))
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(first.partition())
-                .withFileSizeInBytes(ensure(name, () -> PositionDeletes.encode(sorted)))
+                .withFileSizeInBytes(ensureDeletes(name, () -> PositionDeletes.encode(sorted)))
                 .withRecordCount(sorted.values().stream()
                         .mapToLong(RoaringBitmap::getLongCardinality)
                         .sum())
@@ -137,6 +155,10 @@ public final class MetadataFolder {
         return path(stored);
     }
 
+    public boolean hasList(String name) {
+        return store.stat(folder + forThisAddress(name)).isPresent();
+    }
+
     /** Returns the document's path. */
     public String metadata(byte[] json) {
         String name = metadataName(json);
@@ -163,6 +185,40 @@ public final class MetadataFolder {
                 new SizeOf(new OwnObject(location)),
                 () -> store.stat(location).map(ObjectInfo::size).orElseGet(() -> write(location, content.get())),
                 _ -> location.length());
+    }
+
+    private long ensureDeletes(String name, Supplier<byte[]> content) {
+        if (mending) {
+            return mendDeletes(name, content);
+        }
+        return checkRound instanceof Long round
+                ? cache.<Long>get(
+                        new Checked(new OwnObject(folder + name), round),
+                        () -> mendDeletes(name, content),
+                        _ -> name.length())
+                : ensure(name, content);
+    }
+
+    /** The same positions always give the same bytes, so any others are damage. */
+    private long mendDeletes(String name, Supplier<byte[]> content) {
+        String location = folder + name;
+        DigestOf key = new DigestOf(new OwnObject(location));
+        byte[] stored;
+        try {
+            stored = store.get(location);
+        } catch (MissingObjectException absent) {
+            byte[] bytes = content.get();
+            cache.put(key, digest(bytes), location.length());
+            return write(location, bytes);
+        } catch (DamagedObjectException unreadable) {
+            return replace(name, content.get());
+        }
+        if (digest(stored).equals(cache.ifPresent(key))) {
+            return stored.length;
+        }
+        byte[] bytes = content.get();
+        cache.put(key, digest(bytes), location.length());
+        return Arrays.equals(stored, bytes) ? noteSize(name, bytes) : replace(name, bytes);
     }
 
     private long mend(String name, Supplier<byte[]> content) {

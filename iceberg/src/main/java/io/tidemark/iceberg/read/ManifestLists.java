@@ -27,6 +27,7 @@ final class ManifestLists {
     private static final String MISREAD = "some-files-would-be-misread--run-tidemark-compact--purge.avro";
     private static final String MISREAD_FOR_GOOD =
             "this-snapshot-has-files-that-would-be-misread--read-the-current-one-and-start-streams-after-that.avro";
+    private static final String WHOLE = "files";
     private static final long NO_SNAPSHOT = 0;
 
     /**
@@ -35,10 +36,10 @@ final class ManifestLists {
      * @param rewritten the files that readers would misread, and that only earlier snapshots still have
      */
     record Load(boolean deletes, boolean python, List<DataFile> rewritten) {
-        static Load of(TableState state, Audience audience) {
+        static Load of(TableState state, boolean python) {
             return new Load(
                     mayHaveDeletes(state),
-                    audience.python(),
+                    python,
                     state.files().byId().values().stream()
                             .filter(file -> file.source().binding().quirk() != null && !file.visibleAt(state.instant()))
                             .toList());
@@ -73,11 +74,19 @@ final class ManifestLists {
                 .filter(file -> file.visibleAt(snapshot.instant()))
                 .findFirst()
                 .map(file -> partial("unsound-" + file.id(), HandedFiles.manifestNameFor(file), unsound))
-                .orElseGet(() -> list(nameOf("files"), files -> {
-                    List<DataFile> all =
-                            table.state().filesAt(snapshot.instant()).toList();
-                    return files.anyMisread(all) ? addedAnd(files, misread()) : files.manifestsOf(all, true);
-                }));
+                .orElseGet(() -> list(nameOf(WHOLE), this::allFiles));
+    }
+
+    /** Makes again what is damaged or missing behind the list of all files, if a client has been given one. */
+    void mendWhole() {
+        if (folder.hasList(nameOf(WHOLE))) {
+            allFiles(new SnapshotFiles(context, table, snapshot, folder.mending(), load.python));
+        }
+    }
+
+    private List<Manifest.Stored> allFiles(SnapshotFiles files) {
+        List<DataFile> all = table.state().filesAt(snapshot.instant()).toList();
+        return files.anyMisread(all) ? addedAnd(files, misread()) : files.manifestsOf(all, true);
     }
 
     /** Only the files that the snapshot added, which is all that an incremental reader opens. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -59,8 +60,16 @@ final class SnapshotFiles {
     private final MetadataFolder folder;
     private final boolean forPython;
 
+    /** For plans, which look at each of their delete files once a minute. */
     SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot) {
-        this(context, table, snapshot, folderOf(context, table, snapshot.timeMillis()), false);
+        this(
+                context,
+                table,
+                snapshot,
+                folderOf(context, table, snapshot.timeMillis())
+                        .checkingDeletes(TimeUnit.NANOSECONDS.toMinutes(
+                                context.scheduler().nanoTime())),
+                false);
     }
 
     /** @param forPython whether its manifests have {@link PythonGuards} */

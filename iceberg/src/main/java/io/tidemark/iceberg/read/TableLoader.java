@@ -59,6 +59,16 @@ public final class TableLoader {
         }
     }
 
+    /** A load reads no delete file, since a table can have one for each data file. This reads those of the current snapshot. */
+    public void mendDeleteFiles(Server server, String name) {
+        CatalogTable table = CatalogTable.open(server, name);
+        table.current().ifPresent(snapshot -> {
+            for (boolean python : List.of(false, true)) {
+                new ManifestLists(context, table, snapshot, ManifestLists.Load.of(table.state(), python)).mendWhole();
+            }
+        });
+    }
+
     /** Whether a Java client that asked for manifests must still let the server plan, since only a plan guards it. */
     public boolean needsPlans(Server server, String name) {
         return new OddValues(context)
@@ -83,7 +93,7 @@ public final class TableLoader {
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
                 .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        ManifestLists.Load common = ManifestLists.Load.of(table.state(), audience);
+        ManifestLists.Load common = ManifestLists.Load.of(table.state(), audience.python());
         Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, common);
         Map<Long, String> lists = writeLists(table.state(), listsOf, whole, addedOnly);
 

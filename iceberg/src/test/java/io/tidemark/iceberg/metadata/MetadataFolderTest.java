@@ -17,8 +17,9 @@ import org.roaringbitmap.RoaringBitmap;
 class MetadataFolderTest {
     private final IcebergView view =
             new IcebergView(Schemas.create(List.of(new ColumnDefinition("id", "long", true)), List.of()), Map.of());
+    private final MemoryStore store = new MemoryStore();
     private final MetadataFolder folder =
-            new MetadataFolder(new MemoryStore(), new ReadCache(new SystemScheduler(), 1 << 20), "iceberg/", view);
+            new MetadataFolder(store, new ReadCache(new SystemScheduler(), 1 << 20), "iceberg/", view);
 
     @Test
     void asManyDeadRowsInOtherPlacesGetAnotherDeleteFile() {
@@ -30,8 +31,29 @@ class MetadataFolderTest {
         assertThat(manifest(5)).isEqualTo(manifest(5)).isNotEqualTo(manifest(6));
     }
 
+    @Test
+    void theNextRoundOfPlansMendsARottenOrLostDeleteFile() {
+        sharedDeletes(folder.checkingDeletes(1), 10);
+        String location = store.list("iceberg/", 1).getFirst().location();
+        byte[] sound = store.get(location);
+        byte[] rotten = sound.clone();
+        rotten[60] ^= 1;
+
+        store.put(location, rotten);
+        sharedDeletes(folder.checkingDeletes(2), 10);
+        assertThat(store.get(location)).isEqualTo(sound);
+
+        store.delete(List.of(location));
+        sharedDeletes(folder.checkingDeletes(3), 10);
+        assertThat(store.get(location)).isEqualTo(sound);
+    }
+
     private String sharedDeletes(int position) {
-        return folder.sharedDeletes(
+        return sharedDeletes(folder, position);
+    }
+
+    private String sharedDeletes(MetadataFolder into, int position) {
+        return into.sharedDeletes(
                         file(20), Map.of("/a", RoaringBitmap.bitmapOf(position), "/b", RoaringBitmap.bitmapOf(0)))
                 .location();
     }

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cleanup.Unerased;
 import io.tidemark.engine.cluster.server.Server;
@@ -10,6 +11,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.repair.LivenessRepair;
+import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -78,6 +80,9 @@ record UpkeepRoutes(NodeContext context, Server server) {
         if (after.header().level() < LEVEL_OF_FULL_REPAIRS && !server.sequences(after.name())) {
             LivenessRepair.requireNoneOverlooked(context, () -> state(exchange));
         }
+        if (after.following() == null) {
+            mendDeleteFiles(after.name());
+        }
         Map<String, DataFile> earlier = before.filesAt(before.instant())
                 .collect(Collectors.toMap(file -> file.source().location(), file -> file, (first, _) -> first));
         int accepted = 0;
@@ -93,6 +98,17 @@ record UpkeepRoutes(NodeContext context, Server server) {
             }
         }
         return instants(after).put("accepted", accepted).put("reindexed", reindexed);
+    }
+
+    private void mendDeleteFiles(String table) {
+        try {
+            new TableLoader(context).mendDeleteFiles(server, table);
+        } catch (TidemarkException e) {
+            // A snapshot that has expired meanwhile needs none.
+            if (e.code() != ErrorCode.EXPIRED) {
+                throw e;
+            }
+        }
     }
 
     private Object unerased(Exchange exchange) {
