@@ -72,6 +72,13 @@ class ImportTest(TableTest):
                     self.load().upsert(pa.table(new | {column: [value]}), join_cols=[column, "hour"])
         self.assertCountEqual([row["id"] for row in self.own_rows()], [-5, 2, 3])
 
+    def test_a_list_with_zero_finds_a_row_group_of_only_zeros(self) -> None:
+        self.put("a.parquet", pa.table({"id": [1, 2], "x": [0.0, 0.0]}))
+        self.put("b.parquet", pa.table({"id": [3, 4], "x": [5.0, 7.0]}))
+        self.import_folder()
+        for condition, ids in [("x IN (0.0, 5.0)", [1, 2, 3]), ("x IN (0, 7)", [1, 2, 4]), ("x NOT IN (0.0, 5.0)", [4])]:
+            self.assertCountEqual([row["id"] for row in rows_of(self.load().scan(condition))], ids)
+
     def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
         self.put("area=west/a.parquet", pa.table({"id": [1]}))
         self.import_folder()

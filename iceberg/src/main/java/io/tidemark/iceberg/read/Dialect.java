@@ -97,6 +97,15 @@ public enum Dialect {
                 : new PlanRequest(request).filterWrapping(name -> unsafeToSkipBy(schemas, name));
     }
 
+    /** Arrow takes a row group with the bounds -0 and 0 for one of only -0, and tells the two apart in a list. */
+    boolean skipsZerosFor(ClientSchemas schemas, JsonNode filter) {
+        return this == PYICEBERG_0_11
+                && filter.findParents("values").stream()
+                        .filter(list -> PlanRequest.literalsOf(list).anyMatch(literal -> literal.asDouble(1) == 0))
+                        .flatMap(list -> schemas.meaningsOf(list.path("term").asText()))
+                        .anyMatch(field -> SourceFilter.isFloating(field.type()));
+    }
+
     private static boolean unsafeToSkipBy(ClientSchemas schemas, String name) {
         return schemas.meaningsOf(name).allMatch(field -> field.type().isPrimitiveType())
                 && schemas.meaningsOf(name)

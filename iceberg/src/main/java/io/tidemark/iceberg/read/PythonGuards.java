@@ -30,10 +30,17 @@ record PythonGuards(IcebergView view, MetadataFolder folder, Map<ParquetSource, 
         if (file.deletes() == null
                 && quirks.get(source) instanceof String quirk
                 && HiddenNaN.misleadsOnlyFilters(source, quirk)) {
-            // It uses no statistics of a file that has deletes, and this position is past the last row.
-            return Optional.of(folder.deletes(file.data(), file.source().id(), RoaringBitmap.bitmapOf(source.rows())));
+            return Optional.of(againstStatistics(file, folder));
         }
         return Optional.empty();
+    }
+
+    /** It uses no statistics of a file that has deletes, and this position is past the last row. */
+    static DeleteFile againstStatistics(SnapshotFiles.Described file, MetadataFolder folder) {
+        return folder.deletes(
+                file.data(),
+                file.source().id(),
+                RoaringBitmap.bitmapOf(file.source().source().rows()));
     }
 
     static boolean losesValue(SnapshotFiles.Described file) {

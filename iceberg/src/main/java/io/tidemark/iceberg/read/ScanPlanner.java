@@ -11,6 +11,7 @@ import io.tidemark.engine.plan.Selection;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -32,6 +33,7 @@ public final class ScanPlanner {
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
 
     private static final int FILTER_BYTES_PER_LIST = 2 << 20;
+    private static final int PARALLEL_WRITES = 16;
 
     private final NodeContext context;
     private final Dialect dialect;
@@ -158,7 +160,7 @@ public final class ScanPlanner {
         ArrayNode tasks = page.putArray("file-scan-tasks");
         LongFunction<JsonNode> residuals = new Residuals(table, fileIds).of(filter);
         Map<String, Integer> deleteNumbers = new HashMap<>();
-        for (SnapshotFiles.Described file : new SnapshotFiles(context, table, snapshot).describe(files, dialect)) {
+        for (SnapshotFiles.Described file : describe(table, snapshot, files, filter)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = addTask(
                     tasks,
@@ -176,6 +178,23 @@ public final class ScanPlanner {
             }
         }
         return page;
+    }
+
+    private List<SnapshotFiles.Described> describe(
+            CatalogTable table, Snapshot snapshot, List<DataFile> files, JsonNode filter) {
+        List<SnapshotFiles.Described> described = new SnapshotFiles(context, table, snapshot).describe(files, dialect);
+        if (!dialect.skipsZerosFor(new ClientSchemas(table.iceberg().icebergSchema()), filter)) {
+            return described;
+        }
+        MetadataFolder folder = SnapshotFiles.folderOf(context, table, snapshot.timeMillis());
+        return context.scheduler()
+                .map(
+                        described,
+                        PARALLEL_WRITES,
+                        file -> file.deletes() != null
+                                ? file
+                                : new SnapshotFiles.Described(
+                                        file.source(), file.data(), PythonGuards.againstStatistics(file, folder)));
     }
 
     private ObjectNode addTask(ArrayNode tasks, CatalogTable table, org.apache.iceberg.DataFile file, JsonNode filter) {
