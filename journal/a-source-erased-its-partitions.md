@@ -15,3 +15,6 @@
 | Refuse the snapshot | It stops followers that are right, until the source rewrites those files, which makes the old row permanent. |
 
 Rewriting the source's data files before the column is dropped leaves no such deletes.
+
+**An attempt.** A trial build applied equality deletes that name all their partition's columns to every partition. The old row stayed, in a scan and in Spark. By reading, the erased partition also makes the file's own `region` null, so the key no longer matches, and plans take their deletes from Iceberg's planner.
+The same run then had the source rewrite its files, after which the old row lay in a new file that no delete concerns. So a complete fix would hide a row that the source shows, against the promise that a follower shows exactly the source's snapshot, and the row would return at the next compaction. The trial was dropped.
