@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,33 @@ class CommandsTest {
         shell.ok("clean live --retain 0s");
         assertThat(shell.ok("index verify live postcode").out()).contains("is exact", "3 rows");
         shell.fails(ExitCode.EXPIRED, "scan live --at " + loaded, "tidemark:");
+    }
+
+    @Test
+    void aScansCsvGivesTheValuesOfALookupAndTheKeysOfADelete() throws IOException {
+        shell.save(
+                "odd.jsonl",
+                Stream.of("+y", "'-z", "a,b", "\\\"q\\\"", "", "[1]", "plain")
+                        .map(name -> "{\"name\": \"" + name + "\", \"n\": 1}\n")
+                        .collect(Collectors.joining()));
+        shell.save("odd.csv", "name,n\nplain,1\n");
+        shell.ok("table create odd --from odd.csv --key name");
+        shell.ok("write odd odd.jsonl");
+        shell.ok("index create odd name");
+        shell.ok("scan odd --columns name -o names.csv");
+        shell.ok("scan odd --columns name --format csv -o names.txt");
+        shell.ok("scan odd -o whole.csv");
+        shell.save("plain.txt", "+y\n'-z\na,b\n\"q\"\n");
+        shell.save("headless.txt", "plain\r\n\"'+y\"\r\n");
+
+        assertThat(shell.rows("lookup odd name --values-from names.csv")).hasSize(7);
+        assertThat(shell.rows("lookup odd name --values-from names.txt")).hasSize(7);
+        assertThat(shell.rows("lookup odd name --values-from plain.txt")).hasSize(4);
+        shell.fails(ExitCode.INVALID, "lookup odd name --values-from headless.txt", "quotes", "first line 'name'");
+        shell.fails(ExitCode.INVALID, "lookup odd name --values-from whole.csv", "Unknown column 'n'");
+
+        shell.ok("delete odd names.csv");
+        assertThat(shell.rows("scan odd")).isEmpty();
     }
 
     @Test

@@ -5,11 +5,10 @@ import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Index;
 import io.tidemark.client.Match;
 import io.tidemark.core.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -17,7 +16,10 @@ import picocli.CommandLine.Option;
 /** The options that say what a lookup asks for. */
 final class MatchOptions {
 
-    @Option(names = "--values-from", paramLabel = "FILE", description = "The values, one a line.")
+    @Option(
+            names = "--values-from",
+            paramLabel = "FILE",
+            description = "The values, one a line, or CSV of the index's columns.")
     private @Nullable Path valuesFile;
 
     @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")
@@ -37,9 +39,7 @@ final class MatchOptions {
     Match match(List<String> values, Terminal terminal, Index index) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(values, terminal).stream()
-                    .map(text -> value(text, index))
-                    .toList()));
+            given.add(Match.in(allValues(values, terminal, index)));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, index)));
@@ -56,18 +56,12 @@ final class MatchOptions {
         return given.getFirst();
     }
 
-    private List<String> allValues(List<String> values, Terminal terminal) {
-        if (valuesFile == null) {
-            return values;
-        }
-        try {
-            String text =
-                    Files.readString(terminal.folder().resolve(valuesFile)).replaceFirst("^\uFEFF", "");
-            return Stream.concat(values.stream(), text.lines().filter(line -> !line.isEmpty()))
-                    .toList();
-        } catch (IOException e) {
-            throw ErrorCode.INVALID.error("Cannot read UTF-8 text from " + valuesFile + ": " + e, e);
-        }
+    private List<Object> allValues(List<String> values, Terminal terminal, Index index) {
+        Function<String, Object> parse = text -> value(text, index);
+        List<Object> inFile = valuesFile == null
+                ? List.of()
+                : new ValuesFile(terminal.folder().resolve(valuesFile)).values(index, parse);
+        return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
     }
 
     /** Only text that looks like an array costs a request, to learn whether it is one. */
