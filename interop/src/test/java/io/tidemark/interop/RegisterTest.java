@@ -56,6 +56,24 @@ class RegisterTest extends WithJavaCatalog {
     }
 
     @Test
+    void bothZerosAgreeWithAPartitionOfZero() {
+        Schema schema = new Schema(Types.NestedField.required(1, "x", Types.DoubleType.get()));
+        Table source = TestTables.create(
+                folder.resolve("lake/zeros").toFile(),
+                "zeros",
+                schema,
+                PartitionSpec.builderFor(schema).identity("x").build(),
+                2);
+        source.newAppend()
+                .appendFile(new SourceFiles(source).data(List.of(new Object[] {0.0}, new Object[] {-0.0})))
+                .commit();
+
+        register("zeros", source);
+
+        assertThat(cluster.scan("zeros")).containsExactly(List.of("0.0"), List.of("-0.0"));
+    }
+
+    @Test
     void equalityDeletesAreRefused() {
         Table source = source("equality");
         source.newAppend()

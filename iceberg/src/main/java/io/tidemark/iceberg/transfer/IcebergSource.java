@@ -75,13 +75,14 @@ final class IcebergSource {
                 if (!partition.transform().isIdentity() || partition.sourceId() != column.id()) {
                     continue;
                 }
-                String text = textOf(column, value == null ? null : IcebergSchemas.fromInternal(column.type(), value));
+                Object typed = value == null ? null : IcebergSchemas.fromInternal(column.type(), value);
+                String text = textOf(column, typed);
                 if (!holds(fields, column, byId)) {
                     if (text != null) {
                         constants.put(column.id(), text);
                     }
                 } else if (!statisticsAgree(file.data(), metadata.schema().findField(column.id()), value)
-                        && !rowsAgree(file, byId, column, text)) {
+                        && !rowsAgree(file, byId, column, textOf(column, withoutSignOfZero(typed)))) {
                     throw refuse(
                             file,
                             "some rows have another " + column.name()
@@ -116,11 +117,19 @@ final class IcebergSource {
         Iterator<Object[]> rows =
                 context.parquet().open(source).rowsSkipping(List.of(column), file.deleted()::contains);
         while (rows.hasNext()) {
-            if (!Objects.equals(textOf(column, rows.next()[0]), text)) {
+            if (!Objects.equals(textOf(column, withoutSignOfZero(rows.next()[0])), text)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** The two zeros are equal in every query, and some writers put them into one partition. */
+    private static @Nullable Object withoutSignOfZero(@Nullable Object value) {
+        if (value instanceof Double number) {
+            return number + 0.0;
+        }
+        return value instanceof Float number ? Float.valueOf(number + 0.0f) : value;
     }
 
     private static @Nullable String textOf(Column column, @Nullable Object value) {
