@@ -35,6 +35,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Inspects and opens the Parquet files of a store. */
@@ -83,15 +84,16 @@ public final class ParquetFiles {
 
     /** For a file that a table already has, whose dead rows may hold anything. Reading a row checks it. */
     public ParquetSource inspectUnchecked(String location, Function<List<FileField>, Binding> bind) {
-        Inspected file = asInput(location, () -> inspectForeign(location, Binding.BY_NAME));
-        return file.source()
-                .withBinding(bind.apply(file.footer().schema().fields()).inspected(null, false));
+        return inspectForeign(
+                location,
+                FooterTurns.DECODING,
+                file -> file.source()
+                        .withBinding(bind.apply(file.footer().schema().fields()).inspected(null, false)));
     }
 
     private ParquetSource inspect(
             String location, Schema schema, Function<List<FileField>, Binding> bind, ValueCheck.Rigor rigor) {
-        return asInput(location, () -> {
-            Inspected unbound = inspectForeign(location, Binding.BY_NAME);
+        return inspectForeign(location, FooterTurns.CHECKING, unbound -> {
             Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
             Inspected file = new Inspected(
                     unbound.source().withBinding(binding), unbound.footer(), unbound.metadata(), unbound.stored());
@@ -115,8 +117,12 @@ public final class ParquetFiles {
 
     /** Describes a file that a {@link ParquetWriter} wrote. */
     public ParquetSource inspectOwn(String location, long size) {
-        return inspect(new StoredFile(store, location, null), size, Binding.BY_FIELD_ID)
-                .source();
+        return inspect(
+                new StoredFile(store, location, null),
+                size,
+                Binding.BY_FIELD_ID,
+                FooterTurns.DECODING,
+                Inspected::source);
     }
 
     /** Columns for a table that holds this file. All are optional, since the next file may have nulls. */
@@ -181,11 +187,13 @@ public final class ParquetFiles {
     }
 
     private <T> T fromFooter(ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
-        Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
-        FileMetaData metadata = trailer.decode();
-        Projection projection =
-                new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
-        return read.apply(metadata, projection);
+        return FooterTurns.DECODING.during(scheduler, source.footerLength(), () -> {
+            Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
+            FileMetaData metadata = trailer.decode();
+            Projection projection =
+                    new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
+            return read.apply(metadata, projection);
+        });
     }
 
     public List<FileField> fieldsOf(String location) {
@@ -193,8 +201,10 @@ public final class ParquetFiles {
     }
 
     public FileOutline outlineOf(String location) {
-        Inspected file = asInput(location, () -> inspectForeign(location, Binding.BY_NAME));
-        return FileOutline.of(file.footer().schema().fields(), file.metadata());
+        return inspectForeign(
+                location,
+                FooterTurns.DECODING,
+                file -> FileOutline.of(file.footer().schema().fields(), file.metadata()));
     }
 
     private StoredFile stored(ParquetSource source) {
@@ -256,9 +266,11 @@ public final class ParquetFiles {
         return cache.get(new FooterKey(source), () -> readFooter(source, bytesFrom), Footer::sizeInBytes);
     }
 
-    private static Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
-        Trailer trailer = committedTrailer(source, bytesFrom);
-        return Footer.of(trailer, trailer.decode());
+    private Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
+        return FooterTurns.DECODING.during(scheduler, source.footerLength(), () -> {
+            Trailer trailer = committedTrailer(source, bytesFrom);
+            return Footer.of(trailer, trailer.decode());
+        });
     }
 
     private static Trailer committedTrailer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
@@ -270,17 +282,28 @@ public final class ParquetFiles {
         return trailer;
     }
 
-    private Inspected inspectForeign(String location, Binding binding) {
-        if (location.endsWith("/")) {
-            throw new DamagedObjectException(location, "it is a folder. Name the files in it.");
-        }
-        ObjectInfo info = store.stat(location).orElseThrow(() -> new MissingObjectException(location));
-        return inspect(new StoredFile(store, location, info.etag()), info.size(), binding);
+    private <T> T inspectForeign(String location, FooterTurns turns, Function<Inspected, T> use) {
+        return asInput(location, () -> {
+            if (location.endsWith("/")) {
+                throw new DamagedObjectException(location, "it is a folder. Name the files in it.");
+            }
+            ObjectInfo info = store.stat(location).orElseThrow(() -> new MissingObjectException(location));
+            return inspect(new StoredFile(store, location, info.etag()), info.size(), Binding.BY_NAME, turns, use);
+        });
     }
 
-    private static Inspected inspect(StoredFile file, long size, Binding binding) {
+    /** The result must not keep the decoded footer, which is counted only until then. */
+    private <T> T inspect(StoredFile file, long size, Binding binding, FooterTurns turns, Function<Inspected, T> use) {
         byte[] whole = file.etag() != null && size <= WHOLE_FILE_BYTES ? file.read(0, size) : null;
-        Trailer trailer = whole == null ? Trailer.find(file, size) : Trailer.find(file, size, whole);
+        byte[] tail = whole == null ? Trailer.tailOf(file, size) : whole;
+        return turns.during(
+                scheduler,
+                Trailer.lengthOf(file, size, tail),
+                () -> use.apply(decode(file, size, binding, Trailer.find(file, size, tail), whole)));
+    }
+
+    private static Inspected decode(
+            StoredFile file, long size, Binding binding, Trailer trailer, byte @Nullable [] whole) {
         FileMetaData metadata = trailer.decode();
         Footer footer = Footer.of(trailer, metadata);
         ParquetSource source = new ParquetSource(

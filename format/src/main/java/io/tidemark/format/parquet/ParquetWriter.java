@@ -7,6 +7,7 @@ import io.tidemark.format.parquet.write.FileWriter;
 import io.tidemark.format.parquet.write.GroupWriter;
 import io.tidemark.format.parquet.write.StoredTypes;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class ParquetWriter {
     public static final long GROUP_BYTES = 64 << 20;
     private static final int GROUP_ROWS = 1 << 20;
+
+    /** Levels, values, dictionary ids and the encoded page, in arrays that grow fourfold. */
+    private static final long PAGE_BYTES_PER_ROW = 64;
+
+    private static final long MOST_PAGE_BYTES = 320 << 10;
+    private static final int ENTRIES_PER_LIST = 16;
 
     private final List<Column> columns;
     private final List<SchemaElement> elements;
@@ -45,6 +52,29 @@ public final class ParquetWriter {
         this.schema = new FileSchema(elements);
         this.groupBytes = groupBytes;
         this.file = new FileWriter(out);
+    }
+
+    /**
+     * About how much a writer holds for its columns' open pages, beside {@link #heldBytes} and however well they compress.
+     */
+    public static long pageBytes(List<Column> columns, long rows) {
+        return columns.stream()
+                .mapToLong(column -> pageBytes(column.type(), rows))
+                .sum();
+    }
+
+    private static long pageBytes(Type type, long rows) {
+        long entries = Math.min(rows, GROUP_ROWS) * ENTRIES_PER_LIST;
+        if (type instanceof Type.Struct struct) {
+            return pageBytes(struct.fields(), rows);
+        }
+        if (type instanceof Type.ListOf list) {
+            return pageBytes(list.element().type(), entries);
+        }
+        if (type instanceof Type.MapOf map) {
+            return pageBytes(List.of(map.key(), map.value()), entries);
+        }
+        return PAGE_BYTES_PER_ROW * Math.min(rows, MOST_PAGE_BYTES / PAGE_BYTES_PER_ROW);
     }
 
     /** Keeps no reference to the row or its values. */

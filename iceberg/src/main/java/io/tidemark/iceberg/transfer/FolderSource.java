@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
@@ -54,12 +55,16 @@ final class FolderSource {
         logged.requireLive(
                 locations.stream().filter(file -> !file.startsWith(folder)).toList());
         logged.requireIcebergMetadata(locations);
+        // Most files have the same outline, and one of a wide table is too large to keep for each.
+        Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
         List<Found> files = context.scheduler()
                 .map(
                         locations,
                         Importer.PARALLEL_READS,
                         location -> new Found(
-                                location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
+                                location,
+                                outlines.computeIfAbsent(context.parquet().outlineOf(location), same -> same),
+                                PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
         DurationUnits units = new DurationUnits();
         files.forEach(file -> units.add(file.location, file.outline.durationUnits()));

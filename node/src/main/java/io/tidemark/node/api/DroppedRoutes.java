@@ -4,6 +4,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.DropsByName;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.DroppedRows;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
@@ -40,7 +41,7 @@ record DroppedRoutes(DropsByName drops, Scheduler scheduler) {
     private void scan(Exchange exchange) throws IOException {
         RowReply reply = new RowReply(exchange, scheduler);
         TableState dropped = drops.state(Paths.table(exchange), exchange.requiredQuery("id"));
-        ReadMemory.reserveScan(exchange, dropped, reply.format());
+        ReadMemory.reserveScan(exchange, dropped, reply.format(), ReadOptions.LATEST);
         try (Answer answer = DroppedRows.scan(drops.reader(dropped))) {
             reply.send(answer, false, false);
         }

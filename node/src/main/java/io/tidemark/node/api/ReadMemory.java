@@ -1,11 +1,17 @@
 package io.tidemark.node.api;
 
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Claims heap for reads. The figures are estimates from how far the engine reads ahead. */
 final class ReadMemory {
@@ -15,6 +21,7 @@ final class ReadMemory {
     private static final long COUNT_BYTES = 32 * MIB;
     private static final int SMALL_ANSWER_ROWS = 1024;
     private static final int SMALL_ANSWER_BYTES = 128 << 10;
+    private static final long SMALL_ANSWER_PAGE_BYTES = 4 * MIB;
     private static final long LARGE_ANSWER_BYTES = 48 * MIB;
     private static final long MOST_SCAN_BYTES = 160 * MIB;
     private static final long ROW_GROUP_BYTES = 96 * MIB;
@@ -39,19 +46,31 @@ final class ReadMemory {
     }
 
     /** A lookup reads further ahead as its answer grows. */
-    static void followAnswer(Exchange exchange, long rows, long heldBytes) {
-        if (rows > SMALL_ANSWER_ROWS || exchange.bytesStreamed() + heldBytes > SMALL_ANSWER_BYTES) {
-            exchange.reserveMemory(Pool.LARGE_READS, LARGE_ANSWER_BYTES);
+    static void followAnswer(Exchange exchange, long rows, long heldBytes, long pageBytes) {
+        if (rows > SMALL_ANSWER_ROWS
+                || exchange.bytesStreamed() + heldBytes > SMALL_ANSWER_BYTES
+                || pageBytes > SMALL_ANSWER_PAGE_BYTES) {
+            exchange.reserveMemory(Pool.LARGE_READS, Math.max(LARGE_ANSWER_BYTES, pageBytes));
             exchange.releaseMemory(Pool.SEARCHES);
         }
     }
 
-    static void reserveScan(Exchange exchange, TableState table, MediaType format) {
+    static void reserveScan(Exchange exchange, TableState table, MediaType format, ReadOptions options) {
         FileSet.Totals stored = table.files().stored();
         long reading =
                 Math.min(MOST_SCAN_BYTES, SCAN_BYTES_PER_FILE_BYTE * stored.bytes() / Math.max(1, stored.files()));
-        long writing = format == MediaType.PARQUET ? Math.min(ROW_GROUP_BYTES, 2 * stored.bytes()) : 0;
+        long writing = format == MediaType.PARQUET ? parquetBytes(table, options) : 0;
         exchange.reserveMemory(Pool.LARGE_READS, reading + writing);
+    }
+
+    private static long parquetBytes(TableState table, ReadOptions options) {
+        FileSet.Totals stored = table.files().stored();
+        Set<String> named = options.columns() == null ? null : new HashSet<>(options.columns());
+        List<Column> columns = table.schema().columns().stream()
+                .filter(column -> named == null || named.contains(column.name()))
+                .toList();
+        return Math.min(ROW_GROUP_BYTES, 2 * stored.bytes())
+                + ParquetWriter.pageBytes(columns, Math.min(stored.rows(), options.limit()));
     }
 
     static void reserveVerify(Exchange exchange, TableState table) {

@@ -56,7 +56,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
-        ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format());
+        ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format(), options);
         Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
         try (Answer answer = read(target, options, maxLag, reader -> reader.scan(options))) {
             nameSnapshot(exchange, target, answer.instant());

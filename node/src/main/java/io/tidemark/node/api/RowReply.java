@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.lookup.Answer;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowOutput;
@@ -53,11 +54,16 @@ final class RowReply {
                 ? RowOutput.open(format, stream, answer.columns(), answer.instant(), csv)
                 : RowOutput.openParallel(format, stream, answer.columns(), answer.instant(), csv, scheduler);
         long heldSince = System.nanoTime();
+        long pageBytes = 0;
         Object[] row = answer.hasNext() ? answer.next() : null;
         for (long rows = 1; row != null; rows++) {
             output.write(row);
             if (lookup) {
-                ReadMemory.followAnswer(exchange, rows, output.heldBytes());
+                // Worked out ahead, each time that the answer has doubled.
+                if (format == MediaType.PARQUET && Long.bitCount(rows) == 1) {
+                    pageBytes = ParquetWriter.pageBytes(answer.columns(), 2 * rows);
+                }
+                ReadMemory.followAnswer(exchange, rows, output.heldBytes(), pageBytes);
             }
             row = answer.hasNext() ? answer.next() : null;
             boolean urgent = rows == 1 && answer.candidates() > MOST_CANDIDATES_TO_HOLD;

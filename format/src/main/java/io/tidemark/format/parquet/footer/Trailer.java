@@ -43,11 +43,16 @@ public record Trailer(String location, long start, byte[] bytes) {
 
     /** Finds the trailer of a file that is met for the first time, usually with one read. */
     public static Trailer find(StoredFile file, long size) {
-        return find(file, size, file.read(Math.max(0, size - FIRST_READ_BYTES), size));
+        return find(file, size, tailOf(file, size));
     }
 
-    /** The same, given the file's last bytes. */
-    public static Trailer find(StoredFile file, long size, byte[] tail) {
+    /** Enough of a file's last bytes to hold a usual trailer. */
+    public static byte[] tailOf(StoredFile file, long size) {
+        return file.read(Math.max(0, size - FIRST_READ_BYTES), size);
+    }
+
+    /** The trailer's length, given the file's last bytes. */
+    public static int lengthOf(StoredFile file, long size, byte[] tail) {
         if (size < MAGIC_BYTES + END_BYTES) {
             throw new DamagedObjectException(file.location(), "it is too short to be Parquet");
         }
@@ -59,7 +64,12 @@ public record Trailer(String location, long start, byte[] bytes) {
         if (metadataBytes <= 0 || metadataBytes > Math.min(MAX_METADATA_BYTES, size - MAGIC_BYTES - END_BYTES)) {
             throw new DamagedObjectException(file.location(), "its footer cannot be " + metadataBytes + " bytes long");
         }
-        int length = metadataBytes + END_BYTES;
+        return metadataBytes + END_BYTES;
+    }
+
+    /** Finds the trailer, given the file's last bytes. */
+    public static Trailer find(StoredFile file, long size, byte[] tail) {
+        int length = lengthOf(file, size, tail);
         new HeapRoom("the footer of " + file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
         byte[] bytes = length <= tail.length
                 ? Arrays.copyOfRange(tail, tail.length - length, tail.length)
