@@ -17,11 +17,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers register files with no pause, so the debt is never zero by luck. */
@@ -36,34 +36,49 @@ class ClosingTest {
 
     private final List<Duration> commitTimes = new ArrayList<>();
 
-    /** With three files a commit, the debt comes faster than the two workers can pay it. */
     @ParameterizedTest
-    @CsvSource({"1, 1", "4, 3"})
-    void theBuildEndsAndNoCommitWaits(long seed, int filesOfACommit) {
+    @ValueSource(longs = {1, 4, 6})
+    void theBuildEndsAndNoCommitWaits(long seed) {
         Story.tell(seed, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             story.write(row(0, "first"));
-            List<Client> writers = startWriters(story, filesOfACommit);
-            story.await("some commits", () -> commitTimes.size() > WRITERS);
-
-            story.plan(Layout.SORTED, "tag");
-            long startNanos = story.client.process().nanoTime();
-            story.await(
-                    "the index",
-                    () -> isReady(story)
-                            || story.client.process().since(startNanos).toSeconds() > 10);
-            writers.forEach(writer -> writer.process().kill());
-
-            assertThat(isReady(story)).isTrue();
-            assertThat(Collections.max(commitTimes)).isLessThan(NO_WAIT);
-            assertThat(story.cluster.world().reached()).contains(RarePath.READY_AT_A_CUT);
+            assertEndsAtACut(story, startWriters(story, (writer, _) -> register(writer, 1)));
         });
+    }
+
+    /** Each commit is larger than the last, so the debt comes faster than it is paid, whatever the seed's latency. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void theBuildEndsThoughEachPaymentLeavesMoreDebt(long seed) {
+        Story.tell(seed, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
+            story.write(row(0, "first"));
+            delayEntries(story, Duration.ofSeconds(1));
+            assertEndsAtACut(story, startWriters(story, (writer, commit) -> {
+                register(writer, 1 + commit / 2);
+                writer.process().sleep(Duration.ofMillis(400));
+            }));
+        });
+    }
+
+    private void assertEndsAtACut(Story story, List<Client> writers) {
+        story.await("some commits", () -> commitTimes.size() > WRITERS);
+
+        story.plan(Layout.SORTED, "tag");
+        long startNanos = story.client.process().nanoTime();
+        story.await(
+                "the index",
+                () -> isReady(story) || story.client.process().since(startNanos).toSeconds() > 10);
+        writers.forEach(writer -> writer.process().kill());
+
+        assertThat(isReady(story)).isTrue();
+        assertThat(Collections.max(commitTimes)).isLessThan(NO_WAIT);
+        assertThat(story.cluster.world().reached()).contains(RarePath.READY_AT_A_CUT);
     }
 
     @Test
     void commitsGoOnWhenTheWorkersAreLostDuringTheClosing() {
         Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             story.write(row(0, "first"));
-            List<Client> writers = startWriters(story, 1);
+            List<Client> writers = startWriters(story, (writer, _) -> register(writer, 1));
             story.plan(Layout.SORTED, "tag");
             story.await(
                     "the backfill", () -> story.state().index("tag").backfill().finished());
@@ -99,7 +114,7 @@ class ClosingTest {
     /** Indexing a commit takes longer than the gap to the next, so there is always debt. */
     private void buildBesideSlowIndexing(Story story) {
         story.write(row(0, "first"));
-        delayEntries(story);
+        delayEntries(story, Duration.ofSeconds(2));
         story.plan(Layout.SORTED, "tag");
         for (int commit = 0; commit < 100 && !isReady(story); commit++) {
             register(story.client, 1);
@@ -107,12 +122,12 @@ class ClosingTest {
         }
     }
 
-    private static void delayEntries(Story story) {
+    private static void delayEntries(Story story, Duration delay) {
         Hold entries = story.hold(Story.workerStores(".run"));
         story.client.process().launch(() -> {
             story.reach(entries);
-            delayEntries(story);
-            story.client.process().sleep(Duration.ofSeconds(2));
+            delayEntries(story, delay);
+            story.client.process().sleep(delay);
             entries.release();
         });
     }
@@ -121,13 +136,13 @@ class ClosingTest {
         return story.state().index("tag").ready();
     }
 
-    private List<Client> startWriters(Story story, int files) {
+    private List<Client> startWriters(Story story, ObjIntConsumer<Client> step) {
         List<Client> writers = IntStream.range(0, WRITERS)
                 .mapToObj(i -> story.cluster.client("writer-" + i))
                 .toList();
         writers.forEach(writer -> writer.process().launch(() -> {
-            while (writer.process().alive()) {
-                register(writer, files);
+            for (int commit = 0; writer.process().alive(); commit++) {
+                step.accept(writer, commit);
             }
         }));
         return writers;
