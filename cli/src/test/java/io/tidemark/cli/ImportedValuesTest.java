@@ -255,6 +255,21 @@ class ImportedValuesTest {
     }
 
     @Test
+    void anExportCopiesFilesThatIcebergReadersWouldMisread() throws IOException {
+        save("swapped/a", "id:long n:long", "{\"id\":1,\"n\":10}");
+        // Its field ids are those of the other columns.
+        save("swapped/b", "n:long id:long", "{\"id\":2,\"n\":20}\n{\"id\":3,\"n\":30}");
+        shell.ok("import swapped lake/swapped --key id");
+        shell.ok("delete swapped --key 3");
+
+        shell.fails(ExitCode.INVALID, "export swapped lake/swapped-named --in-place", "b.parquet", "another field id");
+        shell.ok("export swapped lake/swapped-copy");
+
+        shell.ok("import unswapped lake/swapped-copy/metadata/v1.metadata.json");
+        assertThat(shell.rows("scan unswapped")).containsExactly("1,10", "2,20");
+    }
+
+    @Test
     void durationsThatAreAllNullHaveNoUnit() throws IOException {
         copy("durations-null-us.parquet", "untimed/a");
         copy("durations-ms.parquet", "untimed/b");

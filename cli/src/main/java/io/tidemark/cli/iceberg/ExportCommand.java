@@ -46,7 +46,8 @@ public final class ExportCommand extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         long instant = Objects.requireNonNullElse(at, table.info().instant());
-        JsonNode metadata = client.post("/iceberg/exports", Map.of("table", table.name(), "at", instant));
+        JsonNode metadata =
+                client.post("/iceberg/exports", Map.of("table", table.name(), "at", instant, "copies", !inPlace));
         URI address = StoreConfig.address(
                 Locations.hasScheme(folder)
                         ? folder

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
@@ -10,6 +11,7 @@ import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Map;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * What the timeline knows of a snapshot's files, which an export holds against what it reads. Manifests have no
@@ -22,11 +24,15 @@ public record ExportInventory(JsonNode served) {
 
     private static final String DEAD_ROWS = "dead-rows";
     private static final String FOOTER_CHECKSUM = "footer-checksum";
+    private static final String BINDING = "binding";
     private static final String DIGEST = "digest";
     private static final String PATH_VALUES = "path-values";
 
-    static ObjectNode entry(ParquetSource committed, long deadRows) {
+    static ObjectNode entry(ParquetSource committed, long deadRows, boolean withBinding) {
         ObjectNode entry = Json.object();
+        if (withBinding) {
+            entry.set(BINDING, JsonUtil.mapper().valueToTree(committed.binding()));
+        }
         ObjectNode values = entry.putObject(PATH_VALUES);
         committed.binding().constants().forEach((id, text) -> values.put(id.toString(), text));
         return entry.put(DEAD_ROWS, deadRows)
@@ -69,6 +75,12 @@ public record ExportInventory(JsonNode served) {
         return entryOf(path).path(DIGEST).textValue() instanceof String digest && found.etag() instanceof String etag
                 ? found.withIdentity(etag, digest)
                 : found;
+    }
+
+    /** It has the bindings only if a file cannot be read as an Iceberg reader would. */
+    public ParquetSource withCommittedBinding(String path, ParquetSource found) {
+        JsonNode binding = entryOf(path).path(BINDING);
+        return binding.isObject() ? found.withBinding(JsonUtil.mapper().convertValue(binding, Binding.class)) : found;
     }
 
     /** A path may spell a value otherwise, as 07 for 7. */

@@ -77,6 +77,14 @@ final class ManifestLists {
                 .orElseGet(() -> list(nameOf(WHOLE), this::allFiles));
     }
 
+    /** Also the files that Iceberg readers would misread. Only an export that copies them may get this list. */
+    String forCopies() {
+        return list(
+                nameOf("to-copy"),
+                files -> files.manifestsOf(
+                        table.state().filesAt(snapshot.instant()).toList(), true));
+    }
+
     /** Makes again what is damaged or missing behind the list of all files, if a client has been given one. */
     void mendWhole() {
         if (folder.hasList(nameOf(WHOLE))) {

@@ -186,8 +186,23 @@ final class SnapshotFiles {
         return context.scheduler().map(files, PARALLEL_WRITES, file -> describe(file, deadOf(file, dead)));
     }
 
+    /** Whether Iceberg readers would misread a file as it is. Throws if the export cannot put that right. */
+    boolean needsCopiesForExport(boolean copies) {
+        mixedTimes().ifPresent(why -> {
+            throw ErrorCode.INVALID.error(why);
+        });
+        Map<ParquetSource, String> misread = misread(table.state().filesAt(snapshot.instant()));
+        if (!copies) {
+            misread.forEach((source, quirk) -> {
+                throw ErrorCode.INVALID.error("Cannot export " + source.location() + " as it is, since Iceberg readers"
+                        + " would misread it: " + quirk + ". Export without --in-place, with release 0.4.0 or later.");
+            });
+        }
+        return !misread.isEmpty();
+    }
+
     /** For {@link ExportInventory}. */
-    ObjectNode inventory() {
+    ObjectNode inventory(boolean withBindings) {
         ObjectNode inventory = Json.object();
         table.state()
                 .filesAt(snapshot.instant())
@@ -197,7 +212,7 @@ final class SnapshotFiles {
                     batch.forEach(file -> inventory.set(
                             IcebergPaths.of(context.store(), file.source().location()),
                             ExportInventory.entry(
-                                    file.source(), deadOf(file, dead).getLongCardinality())));
+                                    file.source(), deadOf(file, dead).getLongCardinality(), withBindings)));
                 });
         return inventory;
     }

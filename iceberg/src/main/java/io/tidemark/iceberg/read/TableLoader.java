@@ -75,14 +75,29 @@ public final class TableLoader {
                 .misleadJava(CatalogTable.open(server, name).state());
     }
 
-    /** The metadata with manifests, {@link HandedFiles#ETAGS} and the {@link ExportInventory}. */
-    public JsonNode forExport(Server server, String name) {
+    /**
+     * The metadata with manifests, {@link HandedFiles#ETAGS} and the {@link ExportInventory}.
+     *
+     * @param copies whether the caller writes each file anew, and reads it as the inventory says
+     */
+    public JsonNode forExport(Server server, String name, boolean copies) {
         CatalogTable table = CatalogTable.open(server, name);
         ObjectNode etags = new HandedFiles(context).etags(table);
         ObjectNode metadata = load(server, name, Audience.EXPORT).metadata().deepCopy();
-        table.current()
-                .ifPresent(snapshot ->
-                        metadata.set(ExportInventory.FIELD, new SnapshotFiles(context, table, snapshot).inventory()));
+        table.current().ifPresent(snapshot -> {
+            SnapshotFiles files = new SnapshotFiles(context, table, snapshot);
+            boolean misread = files.needsCopiesForExport(copies);
+            metadata.set(ExportInventory.FIELD, files.inventory(misread));
+            if (misread) {
+                String list = new ManifestLists(context, table, snapshot, ManifestLists.Load.of(table.state(), false))
+                        .forCopies();
+                metadata.path("snapshots")
+                        .valueStream()
+                        .filter(listed -> listed.path("snapshot-id").asLong()
+                                == metadata.path("current-snapshot-id").asLong())
+                        .forEach(current -> ((ObjectNode) current).put("manifest-list", list));
+            }
+        });
         return metadata.set(HandedFiles.ETAGS, etags);
     }
 

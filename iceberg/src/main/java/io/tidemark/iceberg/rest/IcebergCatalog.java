@@ -265,7 +265,7 @@ public final class IcebergCatalog {
     private JsonNode exportable(JsonNode request) {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
-        return loader.forExport(server, table);
+        return loader.forExport(server, table, request.path("copies").asBoolean());
     }
 
     private Planning planning(Call call) {

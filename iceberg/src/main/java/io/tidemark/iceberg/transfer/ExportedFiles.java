@@ -89,7 +89,7 @@ record ExportedFiles(
 
     private ParquetSource committed(DataFile file, ParquetSource found) {
         inventory.requireCommitted(file.location(), found);
-        return inventory.withCommittedDigest(file.location(), found);
+        return inventory.withCommittedBinding(file.location(), inventory.withCommittedDigest(file.location(), found));
     }
 
     private static RuntimeException notInPlace(DataFile file, String reason) {

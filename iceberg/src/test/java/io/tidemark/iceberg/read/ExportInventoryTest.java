@@ -18,7 +18,7 @@ class ExportInventoryTest {
                 {"schemas": [{"type": "struct", "fields": [{"id": 2, "name": "depot", "required": false, "type": "long"}]}]}
                 """);
         served.putObject(HandedFiles.ETAGS).put("/a", "tag");
-        served.putObject(ExportInventory.FIELD).set("/a", ExportInventory.entry(file(Map.of(2, "042")), 0));
+        served.putObject(ExportInventory.FIELD).set("/a", ExportInventory.entry(file(Map.of(2, "042")), 0, false));
         ExportInventory inventory = new ExportInventory(served);
 
         assertThatCode(() -> inventory.requireCommitted("/a", file(Map.of(2, "42"))))
