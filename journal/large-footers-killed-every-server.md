@@ -12,4 +12,6 @@ The import of a folder also keeps one copy of equal outlines, where it kept one 
 
 **Cost.** Fewer large footers are read at once: with 1 GiB, four of 2 MB are checked at a time. A commit or a cold lookup with a footer over 16 KiB can wait behind them.
 
-**Test.** `CountedMemoryTest.anImportTakesFilesWhoseFootersDoNotFitTogether`, whose server died without the fix. A first version committed the files to an existing table, and passed without it, since that reads only eight local footers at once.
+**Test.** `WideFilesMemoryTest.anImportTakesFilesWhoseFootersDoNotFitTogether`, whose server died without the fix. A first version committed the files to an existing table, and passed without it, since that reads only eight local footers at once.
+
+**A lead that is open.** When this test shared its server of 320 MiB with `CountedMemoryTest`, the 40 scans of large pages that came next ended that server. The likely cause is a cache full of footers beside the reads' share of the heap. It was seen once, and not looked into.

@@ -10,7 +10,7 @@
 
 **Cost.** Fewer such reads run at once, and the others get 503. With 400 columns, a server runs about one for each GiB of heap.
 
-**Test.** `CountedMemoryTest.parquetScansAtOnceOfAWideTableAreWholeOrTurnedAway`, whose server died without the fix. No test covers the claim of lookups.
+**Test.** `WideFilesMemoryTest.parquetScansAtOnceOfAWideTableAreWholeOrTurnedAway`, whose server died without the fix. No test covers the claim of lookups.
 
 **Still open.** A scan that needs more than its share runs alone, so one scan of about 10 columns for each MiB of heap still ends the server (`known-bugs/files/52`).
 A refusal by the estimate would also turn away scans that fit, such as 6,000 columns with 1 GiB. Smaller pages for wide tables would help, and were not tried.

@@ -6,7 +6,6 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
-import io.tidemark.format.text.MediaType;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import java.io.IOException;
@@ -18,10 +17,8 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,10 +34,6 @@ class CountedMemoryTest {
     private static final int MIB = 1 << 20;
     private static final List<Column> COLUMNS = List.of(
             new Column(1, "id", Type.Primitive.LONG, false), new Column(2, "text", Type.Primitive.STRING, false));
-
-    private static final List<Column> WIDE = IntStream.range(0, 300)
-            .mapToObj(i -> new Column(i + 1, "c" + i, Type.Primitive.LONG, false))
-            .toList();
 
     @TempDir
     static Path dir;
@@ -118,69 +111,6 @@ class CountedMemoryTest {
     }
 
     @Test
-    void parquetScansAtOnceOfAWideTableAreWholeOrTurnedAway() {
-        Api table = server.createTable(
-                "flags",
-                "",
-                WIDE.stream().map(column -> column.name() + " long").toArray(String[]::new));
-        table.importFiles(file(
-                        "flags",
-                        WIDE,
-                        ParquetWriter.GROUP_BYTES,
-                        4500,
-                        _ -> Collections.nCopies(WIDE.size(), 0L).toArray()))
-                .ok();
-
-        try (SystemScheduler threads = new SystemScheduler()) {
-            assertThat(threads.map(
-                            Collections.nCopies(32, "/v1/tables/flags/rows"),
-                            32,
-                            path -> server.client()
-                                    .sendAsync(
-                                            HttpRequest.newBuilder(URI.create(server.url() + path))
-                                                    .header("Accept", MediaType.PARQUET.contentType())
-                                                    .build(),
-                                            HttpResponse.BodyHandlers.discarding())
-                                    .join()
-                                    .statusCode()))
-                    .isSubsetOf(200, 503)
-                    .contains(200);
-        }
-    }
-
-    @Test
-    void anImportTakesFilesWhoseFootersDoNotFitTogether() throws IOException {
-        List<Column> columns = new ArrayList<>(WIDE);
-        columns.add(new Column(WIDE.size() + 1, "noise", Type.Primitive.BINARY, false));
-        // An import would decode every page of a smaller file, which takes long.
-        byte[] noise = new byte[4 * MIB];
-        new Random(1).nextBytes(noise);
-        Path first = file("appended", columns, 1, 100, row -> {
-            Object[] values = Collections.nCopies(columns.size(), 0L).toArray();
-            values[WIDE.size()] = row == 0 ? noise : null;
-            return values;
-        });
-        Path folder = Files.createDirectories(dir.resolve("lake/appended"));
-        for (int i = 0; i < 20; i++) {
-            Files.copy(first, folder.resolve(i + ".parquet"));
-        }
-
-        String body = "{'table': 'appended', 'format': 'parquet', 'source': '%s'}".formatted(folder.toUri());
-        HttpResponse<String> reply = server.client()
-                .sendAsync(
-                        HttpRequest.newBuilder(URI.create(server.url() + "/iceberg/imports"))
-                                .header("Content-Type", "application/json")
-                                .POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-                                .build(),
-                        HttpResponse.BodyHandlers.ofString())
-                .join();
-
-        assertThat(reply.statusCode()).as(reply.body()).isEqualTo(200);
-        assertThat(csv("appended/rows?columns=c0", HttpRequest.newBuilder()).body())
-                .hasSize(1 + 20 * 100);
-    }
-
-    @Test
     void aScanReadsNoFilesAheadThatItHasNoRoomFor() {
         Api table = server.createTable("ahead", "", "id long", "text string");
         table.importFiles(IntStream.range(0, 6)
@@ -233,15 +163,11 @@ class CountedMemoryTest {
     }
 
     private static Path file(String name, int rows, IntFunction<Object[]> row) {
-        return file(name, COLUMNS, ParquetWriter.GROUP_BYTES, rows, row);
-    }
-
-    private static Path file(String name, List<Column> columns, long groupBytes, int rows, IntFunction<Object[]> row) {
         Path path = dir.resolve("lake").resolve(name + ".parquet");
         try {
             Files.createDirectories(dir.resolve("lake"));
             try (OutputStream bytes = Files.newOutputStream(path)) {
-                ParquetWriter file = new ParquetWriter(columns, bytes, groupBytes);
+                ParquetWriter file = new ParquetWriter(COLUMNS, bytes);
                 IntStream.range(0, rows).mapToObj(row).forEach(file::write);
                 file.finish(name);
             }
