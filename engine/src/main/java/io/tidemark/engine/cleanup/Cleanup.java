@@ -153,6 +153,11 @@ public final class Cleanup {
         return term.node().ages().of(term.state().id()).instants().watched();
     }
 
+    /** What can go with no rewrite of a run. Leaves out the files of Iceberg clients. */
+    public Doomed markUnnamed(Effort effort) {
+        return mark(term.confirmedState(), List.of(), effort);
+    }
+
     /** Any durable state will do, however old. Leaves out the files of Iceberg clients. */
     public Doomed markAsOf(TableState state) {
         return mark(state, List.of(), Effort.BACKGROUND);

@@ -1,5 +1,7 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.Checkpoints;
@@ -146,7 +148,7 @@ public final class TableJobs {
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
-        Cleanup.Doomed doomed = cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
+        Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
         if (effort == Effort.BACKGROUND) {
             sweepBehindACheckpoint(doomed);
         } else {
@@ -157,6 +159,25 @@ public final class TableJobs {
         if (effort == Effort.PURGE) {
             cleanup.eraseLeftovers(effort);
         }
+    }
+
+    /** Marking rewrites runs, for which a full store has room only once the expired files are gone. */
+    private Cleanup.Doomed markMakingRoom(Retention retention, long furthestHorizon, Effort effort) {
+        try {
+            return cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
+        } catch (TidemarkException e) {
+            if (effort == Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE || !deleteUnnamed(effort)) {
+                throw e;
+            }
+            return cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
+        }
+    }
+
+    /** Returns whether anything was deleted. */
+    private boolean deleteUnnamed(Effort effort) {
+        Cleanup.Doomed unnamed = cleanRounds.call(() -> cleanup.markUnnamed(effort));
+        cleanup.sweep(unnamed);
+        return !unnamed.locations().isEmpty();
     }
 
     /** A log that loses a slot is cut back, and the state before that slot needs its objects. A full store must still be swept. */
