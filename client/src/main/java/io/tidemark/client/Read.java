@@ -87,6 +87,10 @@ public final class Read {
         return new Read(json().put("at", instant).without(List.of("at_time", "snapshot_id")));
     }
 
+    boolean takesAllColumns() {
+        return !options.has("columns") && !options.has("addresses");
+    }
+
     boolean isByTime() {
         return options.has("at_time");
     }

@@ -8,6 +8,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -32,6 +33,7 @@ final class ResumingReply extends InputStream {
     private final long instant;
     private final Optional<Long> snapshotId;
     private final CRC32C given = new CRC32C();
+    private List<String> columns = List.of();
     private long position;
     private volatile Reply reply;
     private InputStream rows;
@@ -62,6 +64,10 @@ final class ResumingReply extends InputStream {
 
     Optional<Long> snapshotId() {
         return snapshotId;
+    }
+
+    void noteColumns(List<String> names) {
+        columns = names;
     }
 
     TidemarkException cutShort(IOException cause) {
@@ -105,11 +111,7 @@ final class ResumingReply extends InputStream {
     }
 
     private boolean resume() {
-        boolean same = servers.send(call.apply(read.pinnedAt(instant)), again -> {
-            reply = again;
-            rows = again.rows();
-            return closed || (snapshotOf(again).equals(snapshotId) && skipGiven() == given.getValue());
-        });
+        boolean same = rejoin(read) || rejoinWithFirstColumns();
         if (!closed && same && read.isByTime()) {
             requireTimeIsRetained();
         }
@@ -117,6 +119,28 @@ final class ResumingReply extends InputStream {
             close();
         }
         return !closed;
+    }
+
+    private boolean rejoin(Read asked) {
+        return servers.send(call.apply(asked.pinnedAt(instant)), again -> {
+            reply = again;
+            rows = again.rows();
+            return closed || (snapshotOf(again).equals(snapshotId) && skipGiven() == given.getValue());
+        });
+    }
+
+    /** An old instant is read with today's columns. Naming them comes second, since a wide table's may not fit a URL. */
+    private boolean rejoinWithFirstColumns() {
+        if (columns.isEmpty() || !read.takesAllColumns()) {
+            return false;
+        }
+        reply.close();
+        try {
+            return rejoin(read.columns(columns));
+        } catch (TidemarkException e) {
+            // The caller never named these columns, so what it hears of is the cut.
+            return false;
+        }
     }
 
     /** The next table of the name may begin with the same rows, but it has no instant from that time. */

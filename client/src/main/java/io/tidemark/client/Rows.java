@@ -47,6 +47,7 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
                     Types.parse(column.path("type").asText()),
                     false));
         }
+        reply.noteColumns(columns.stream().map(Column::name).toList());
         JsonRowReader reader = new JsonRowReader(columns);
         this.rows = new Lookahead<>() {
             @Override

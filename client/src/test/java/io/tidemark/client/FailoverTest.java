@@ -150,6 +150,23 @@ class FailoverTest {
     }
 
     @Test
+    void aReadGoesOnWithItsOwnColumnsAfterOneWasAdded() throws IOException {
+        String start = ROWS_START + "{\"a\":1},";
+        HttpHandler wider = reply(
+                200,
+                ROWS_START.replace("}]", "},{\"name\":\"b\",\"type\":\"long\"}]")
+                        + "{\"a\":1,\"b\":null},{\"a\":2,\"b\":null}],\"stats\":{}}");
+        FakeServer server = server(cut(start), wider, reply(200, start + "{\"a\":2}],\"stats\":{}}"));
+        assertThat(table(server.url()).index("i").lookup(Match.equalTo(1L)).toList())
+                .containsExactly(new Object[] {1L}, new Object[] {2L});
+        assertThat(server.bodies).last().isEqualTo("{\"equals\":\"1\",\"columns\":[\"a\"],\"at\":7}");
+
+        Rows ofALostColumn =
+                table(server(cut(start), wider, error(ErrorCode.INVALID)).url()).scan();
+        assertThatThrownBy(ofALostColumn::toList).hasMessageContaining("cut short");
+    }
+
+    @Test
     void aReadOfThePastDoesNotGoOnInTheNextTableOfItsName() throws IOException {
         String start = ROWS_START + "{\"a\":1},";
         HttpHandler nextTable = reply(200, start + "{\"a\":6}],\"stats\":{}}");
