@@ -1,6 +1,6 @@
 # A timeout made a sound vector count as lost
 
-**Found by** the simulation, at seed 19291.
+**Found by** the simulation, at seed 19291. Seeds 24910, 69523 and 74598 of the same code failed too, and pass with this fix alone.
 
 **How it showed.** A plain `repair` ran while reads of one deletion vector failed for 18 s. It made the vector again and expired all earlier instants, though the vector was sound and came back.
 
