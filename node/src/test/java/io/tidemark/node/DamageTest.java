@@ -17,7 +17,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,10 +78,7 @@ class DamageTest {
                     .toList();
             cluster.stopAll();
             original = cluster.store();
-            // The witnesses of trimmed slots are many and all alike. The newest come first.
-            objects = Stream.concat(
-                            cluster.objects("(tables|log|catalog|layout)/.*|witness/@.*").stream(),
-                            cluster.objects("witness/[^@].*").stream().limit(10))
+            objects = cluster.objects("(tables|log|catalog|witness|layout)/.*").stream()
                     .map(original::relativize)
                     .toList();
         }
