@@ -14,3 +14,21 @@ A reviewer who wrote none of these changes asked of each whether the test itself
 `LocalClusterTest.theClustersOwnFolderIsRefusedAsItsStore` had not been seen to fail. It does with its fix taken out.
 
 **The search for flaky tests** found none in `client`, `timeline`, `engine`, `iceberg`, `node` and `cli`. They ran on four cores in three JVMs, in eight, and in six with the first note of ages due after 0.2 s.
+
+## Later changes
+
+Another reviewer, who wrote none of these, asked the same questions. One change was undone.
+
+| Change | Was the test wrong? | Is it as strict? |
+| --- | --- | --- |
+| `ClosingTest` has growing commits in place of three files a commit | Yes. It needed the debt to stay under the bound by luck. | Yes. If `FinalCheck` takes a cut only when the debt has shrunk, five of its six seeds fail. |
+| `DamageTest` harmed only the newest ten witnesses | No. It passes with all of them, in 84 s on four busy cores. | No, so it harms them all again. |
+| `ErasureAfterABuildTest` waits half a period | It was only looser. | It is stricter: the same assertions after 600 s, not 1,100 s. |
+| `LostObjectsTest` expects one witness of a resting table, not after each trim | Yes. A trim that deletes witnesses can hide a lost boundary. | Yes. The assertions are the same, and a new case covers the trim. |
+| `FailoverTest` checks the fourth request, not the last | It relied on the resumed read being the last request. | Yes. It asks for the same body. |
+| `UnreadableObjectTest` adds reads that get no reply | No. | Yes. The old fault and assertions stay, beside a second case. |
+| `known-bugs/operator/63` uses a separate log store | No. The bug is fixed for the main store. | Yes. The old case is now its control. |
+
+The last four were judged from the code. The three deleted scripts of `known-bugs` went with fixes of their bugs, and were not run again.
+
+Seed 9 catches the mutation `own-receipts`, with wrong rows. The rules for late copies of commits and for settings that were put back have no mutation, and `docs/simulation.md` says why.
