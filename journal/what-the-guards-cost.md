@@ -15,3 +15,15 @@ A second set, before the fixes to erasure, damage and checksums, had imports of 
 
 We did not time the fixes one by one. Our guess for the commit p99 is the 5% of writers that commit files, whose text is now read.
 The figure for importing 30 billion rows is from before that check, and will not hold.
+
+## After the last fixes
+
+Reads gained a look at the witness, and commits of files a footer for each file. The same command ran again, by turns. The host was busy during the second pair, whose cores waited for 584 s and 138 s, and this set did not keep the builds' times.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| Import, s | 0.3, 0.2, 0.2 | 2.8, 3.1, 2.5 |
+| Commit call p99 with no build, ms | 76, 100, 71 | 96, 276, 95 |
+| Commit call p99 during the builds, ms | 76, 247, 80 | 99, 148, 103 |
+| Key lookup p50, ms | 14.5, 939, 10.9 | 13.6, 22.3, 13.1 |
+| Key lookup p99, ms | 45, 3,436, 42 | 41, 150, 46 |
