@@ -14,4 +14,4 @@ The import of a folder also keeps one copy of equal outlines, where it kept one 
 
 **Test.** `WideFilesMemoryTest.anImportTakesFilesWhoseFootersDoNotFitTogether`, whose server died without the fix. A first version committed the files to an existing table, and passed without it, since that reads only eight local footers at once.
 
-**A lead that is open.** When this test shared its server of 320 MiB with `CountedMemoryTest`, the 40 scans of large pages that came next ended that server. The likely cause is a cache full of footers beside the reads' share of the heap. It was seen once, and not looked into.
+**What is left** is [a death beside cached footers](huge-values-beside-cached-footers.md).

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from cluster import TableTest, call, catalog, rows_of
 from pyiceberg.exceptions import BadRequestError
+from pyiceberg.expressions import In
 
 
 class ImportTest(TableTest):
@@ -78,6 +79,8 @@ class ImportTest(TableTest):
         self.import_folder()
         for condition, ids in [("x IN (0.0, 5.0)", [1, 2, 3]), ("x IN (0, 7)", [1, 2, 4]), ("x NOT IN (0.0, 5.0)", [4])]:
             self.assertCountEqual([row["id"] for row in rows_of(self.load().scan(condition))], ids)
+        with_infinity = rows_of(self.load().scan(In("x", [0.0, float("inf")])))
+        self.assertCountEqual([row["id"] for row in with_infinity], [1, 2])
 
     def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
         self.put("area=west/a.parquet", pa.table({"id": [1]}))

@@ -153,8 +153,9 @@ class ImportedValuesTest {
         String ofPython = "00000-0-3c3b0eb5-deb4-4e63-b73d-a643cb672c46";
         save("away/0111/10010101/db/t/day=1/" + ofSpark, "id:long", "{\"id\":1}");
         save("apart/data/" + ofPython, "id:long", "{\"id\":2}");
+        save("hashed/1110/1000/1011/11101110-" + ofSpark, "id:long", "{\"id\":3}");
         shell.ok("table create strays id:long day:long");
-        for (String place : List.of("away", "apart/data", "apart/data/" + ofPython + ".parquet")) {
+        for (String place : List.of("away", "apart/data", "apart/data/" + ofPython + ".parquet", "hashed")) {
             for (String table : List.of("strays", "stray")) {
                 shell.fails(ExitCode.INVALID, "import " + table + " lake/" + place, "write.data.path", "metadata file");
             }
@@ -166,6 +167,13 @@ class ImportedValuesTest {
         copy("fastparquet-by-v.parquet", "alike/v=x/" + ofPython);
         shell.ok("import alike lake/alike");
         assertThat(shell.rows("scan alike")).containsExactly("1,x");
+    }
+
+    @Test
+    void aTableThatIcebergCannotDescribeCanBeRepaired() {
+        shell.ok("table create dotted a:struct<b:long> a.b:long");
+
+        assertThat(shell.ok("repair dotted").out()).doesNotContain("Iceberg");
     }
 
     @Test
@@ -431,6 +439,30 @@ class ImportedValuesTest {
         }
         shell.ok("write written lake/laps/ms.parquet");
         assertThat(shell.rows("scan written")).containsExactly("90000", "90000");
+    }
+
+    @Test
+    void aNewTableTakesAFileWithDurationsAtTheFirstTry() throws Exception {
+        copy("durations-ms.parquet", "atonce/ms");
+        Path file = folder.resolve("lake/atonce/ms.parquet");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            // Only a warm server gets the commit before the table has its sequencer.
+            for (int i = 0; i < 8; i++) {
+                post(http, "", "{'name': 'atonce" + i + "', 'columns': [{'name': 'took', 'type': 'long'}]}");
+                post(http, "/atonce" + i + "/commits", "{'request_id': 'r', 'files': ['" + file + "']}");
+            }
+        }
+        assertThat(shell.rows("scan atonce7")).containsExactly("90000");
+    }
+
+    private static void post(HttpClient http, String path, String json) throws Exception {
+        HttpResponse<String> reply = http.send(
+                HttpRequest.newBuilder(URI.create(node.url() + "/v1/tables" + path))
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+        assertThat(reply.statusCode()).as(reply.body()).isLessThan(300);
     }
 
     @Test

@@ -744,6 +744,13 @@ class FollowTest {
                 .singleElement()
                 .matches(task -> ExpressionParser.toJson(task.residual()).contains("identity"));
         assertThat(planLikeFlink(before, Expressions.equal("x", infinity))).hasSize(1);
+
+        source.updateSchema().addColumn("x", Types.DoubleType.get()).commit();
+        assertThat(planLikeFlink(before, Expressions.equal("x", infinity)))
+                .map(task -> ExpressionParser.toJson(task.residual()))
+                .singleElement()
+                .asString()
+                .contains("3.40282");
     }
 
     private List<FileScanTask> planLikeFlink(Long snapshot, Expression filter) throws IOException {

@@ -25,6 +25,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
     private static final int PARALLEL_READS = 32;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
+    private static final Duration LONGEST_WAIT_FOR_A_SEQUENCER = Duration.ofSeconds(2);
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits, Set<String> timesOfDay) {}
 
@@ -219,8 +222,32 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 table.header().properties(),
                 sources.stream().map(ParquetSource::binding).toList()));
         if (!changes.isEmpty()) {
-            // Bound to the instant that it was worked out from, so that it cannot undo another commit's addition.
-            server.execute(table, new AlterTable(new TableAltered(null, changes, List.of())).asOf(table::instant));
+            alter(table, new AlterTable(new TableAltered(null, changes, List.of())));
+        }
+    }
+
+    /**
+     * Each try is bound to an instant with the properties that it was worked out from, so that it cannot undo another commit's
+     * addition. A table that is just getting its sequencer refuses the first tries.
+     */
+    private void alter(TableState table, AlterTable command) {
+        long startNanos = context.scheduler().nanoTime();
+        TableState seen = table;
+        while (true) {
+            try {
+                server.execute(table, command.asOf(seen::instant));
+                return;
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE
+                        || context.scheduler().since(startNanos).compareTo(LONGEST_WAIT_FOR_A_SEQUENCER) > 0) {
+                    throw e;
+                }
+                context.scheduler().sleep(PAUSE);
+                seen = server.reader(table).source().fresh();
+                if (!seen.header().properties().equals(table.header().properties())) {
+                    throw e;
+                }
+            }
         }
     }
 }

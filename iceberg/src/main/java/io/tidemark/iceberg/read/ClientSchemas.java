@@ -1,6 +1,8 @@
 package io.tidemark.iceberg.read;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type.TypeID;
@@ -22,20 +24,23 @@ record ClientSchemas(Schema today, List<Schema> theirs, Schema stored) {
         return theirs.stream().flatMap(schema -> Stream.ofNullable(find(schema, name)));
     }
 
-    /** Unknown for a name that is gone, unless it has meant just one column. */
+    /** Unknown if the name may mean columns of several types that the snapshot has. */
     TypeID storedTypeOf(String name) {
-        List<NestedField> meant = find(today, name) instanceof NestedField now
-                ? List.of(now)
-                : meaningsOf(name).toList();
-        if (meant.stream().map(NestedField::fieldId).distinct().count() != 1) {
-            return TypeID.UNKNOWN;
+        if (stored.sameSchema(today) && find(today, name) instanceof NestedField now) {
+            return now.type().typeId();
         }
-        NestedField latest = meant.getLast();
-        NestedField then = stored.findField(latest.fieldId());
-        boolean widened = then != null
-                && latest.type().typeId() == TypeID.DOUBLE
-                && then.type().typeId() == TypeID.FLOAT;
-        return widened ? TypeID.FLOAT : latest.type().typeId();
+        Set<TypeID> inSnapshot = meaningsOf(name)
+                .flatMap(field -> Stream.ofNullable(stored.findField(field.fieldId())))
+                .map(field -> field.type().typeId())
+                .collect(Collectors.toSet());
+        if (!inSnapshot.isEmpty()) {
+            return inSnapshot.size() == 1 ? inSnapshot.iterator().next() : TypeID.UNKNOWN;
+        }
+        // The column has only nulls there, so its greatest value does not matter.
+        return Stream.concat(meaningsOf(name), Stream.ofNullable(find(today, name)))
+                .reduce((_, later) -> later)
+                .map(field -> field.type().typeId())
+                .orElse(TypeID.UNKNOWN);
     }
 
     private static @Nullable NestedField find(Schema schema, String name) {

@@ -37,7 +37,14 @@ record InfiniteLiterals(ClientSchemas schemas) {
         if (PlanRequest.literalsOf(predicate).anyMatch(JsonNode::isNull)) {
             // The sign is lost. PyIceberg tests each row with its own copy of the filter, so this need only exclude
             // none.
-            return join(negated ? "and" : "or", test("is-null", name), test("not-null", name));
+            String junction = negated ? "and" : "or";
+            JsonNode anyRow = join(junction, test("is-null", name), test("not-null", name));
+            // The list's other values change nothing here, but the guard for zeros must see them.
+            ObjectNode finite = test("in", name);
+            PlanRequest.literalsOf(predicate)
+                    .filter(literal -> !literal.isNull())
+                    .forEach(finite.putArray("values")::add);
+            return finite.get("values").isEmpty() ? anyRow : join(junction, anyRow, finite);
         }
         if (PlanRequest.literalsOf(predicate).noneMatch(InfiniteLiterals::isInfinite)) {
             return predicate;

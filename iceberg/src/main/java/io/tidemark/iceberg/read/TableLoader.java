@@ -61,7 +61,16 @@ public final class TableLoader {
 
     /** A load reads no delete file, since a table can have one for each data file. This reads those of the current snapshot. */
     public void mendDeleteFiles(Server server, String name) {
-        CatalogTable table = CatalogTable.open(server, name);
+        CatalogTable table;
+        try {
+            table = CatalogTable.open(server, name);
+        } catch (TidemarkException e) {
+            // Iceberg cannot describe the table, so it has no readers.
+            if (e.code() == ErrorCode.INVALID) {
+                return;
+            }
+            throw e;
+        }
         table.current().ifPresent(snapshot -> {
             for (boolean python : List.of(false, true)) {
                 new ManifestLists(context, table, snapshot, ManifestLists.Load.of(table.state(), python)).mendWhole();
