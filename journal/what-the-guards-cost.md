@@ -16,14 +16,16 @@ A second set, before the fixes to erasure, damage and checksums, had imports of 
 We did not time the fixes one by one. Our guess for the commit p99 is the 5% of writers that commit files, whose text is now read.
 The figure for importing 30 billion rows is from before that check, and will not hold.
 
-## After the last fixes
+## Before the last fixes
 
-Reads gained a look at the witness, and commits of files a footer for each file. The same command ran again, by turns. The host was busy during the second pair, whose cores waited for 584 s and 138 s, and this set did not keep the builds' times.
+Reads then gained a look at the witness, and commits of files a footer for each file. In the manual's runs, the cores of the second pair waited for 584 s and 138 s, and the builds' times were not kept. This set came before:
 
 | | 0.3.0 | 0.4.0 |
 | --- | --- | --- |
-| Import, s | 0.3, 0.2, 0.2 | 2.8, 3.1, 2.5 |
-| Commit call p99 with no build, ms | 76, 100, 71 | 96, 276, 95 |
-| Commit call p99 during the builds, ms | 76, 247, 80 | 99, 148, 103 |
-| Key lookup p50, ms | 14.5, 939, 10.9 | 13.6, 22.3, 13.1 |
-| Key lookup p99, ms | 45, 3,436, 42 | 41, 150, 46 |
+| Import, s | 0.24, 0.26, 0.33 | 1.85, 2.00, 2.30 |
+| Both builds, s | 8.3, 9.2, 9.9 | 10.7, 11.8, 12.3 |
+| Commit call p50 with no build, ms | 16.1, 16.3, 17.9 | 15.9, 16.1, 16.2 |
+| Commit call p99 with no build, ms | 46, 47, 53 | 61, 65, 68 |
+| Commit call p99 during the builds, ms | 39, 49, 50 | 58, 70, 77 |
+| Key lookup p50, ms | 9.3, 10.3, 13.9 | 10.9, 11.0, 11.7 |
+| Key lookup p99, ms | 32, 35, 65 | 35, 36, 42 |
