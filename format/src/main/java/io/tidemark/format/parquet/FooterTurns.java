@@ -16,6 +16,9 @@ final class FooterTurns {
     /** For work that waits for nothing but the footer's bytes. */
     static final FooterTurns DECODING = new FooterTurns(HeapGate.CAPACITY / 2);
 
+    /** For the parts of commits, which must not wait behind an import whose store hangs. */
+    static final FooterTurns OF_OWN_FILES = new FooterTurns(HeapGate.CAPACITY / 4);
+
     /** The bytes, Thrift's objects and the footer that is made of them. */
     private static final long HELD_BYTES_PER_BYTE = 16;
 
@@ -29,8 +32,16 @@ final class FooterTurns {
     }
 
     <T> T during(Scheduler scheduler, int footerBytes, Supplier<T> work) {
-        return footerBytes <= SMALL_FOOTER_BYTES
-                ? work.get()
-                : share.during(scheduler, HELD_BYTES_PER_BYTE * footerBytes, work);
+        return during(scheduler, footerBytes, 0, work);
+    }
+
+    <T> T during(Scheduler scheduler, int footerBytes, long otherBytes, Supplier<T> work) {
+        return isLarge(footerBytes)
+                ? share.during(scheduler, HELD_BYTES_PER_BYTE * footerBytes + otherBytes, work)
+                : work.get();
+    }
+
+    static boolean isLarge(int footerBytes) {
+        return footerBytes > SMALL_FOOTER_BYTES;
     }
 }

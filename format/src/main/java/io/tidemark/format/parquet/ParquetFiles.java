@@ -121,7 +121,7 @@ public final class ParquetFiles {
                 new StoredFile(store, location, null),
                 size,
                 Binding.BY_FIELD_ID,
-                FooterTurns.DECODING,
+                FooterTurns.OF_OWN_FILES,
                 Inspected::source);
     }
 
@@ -187,8 +187,8 @@ public final class ParquetFiles {
     }
 
     private <T> T fromFooter(ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
+        Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
         return FooterTurns.DECODING.during(scheduler, source.footerLength(), () -> {
-            Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
             FileMetaData metadata = trailer.decode();
             Projection projection =
                     new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
@@ -267,10 +267,10 @@ public final class ParquetFiles {
     }
 
     private Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
-        return FooterTurns.DECODING.during(scheduler, source.footerLength(), () -> {
-            Trailer trailer = committedTrailer(source, bytesFrom);
-            return Footer.of(trailer, trailer.decode());
-        });
+        // Fetched before the turn, or one store that hangs would hold up the reads of every other.
+        Trailer trailer = committedTrailer(source, bytesFrom);
+        return FooterTurns.DECODING.during(
+                scheduler, source.footerLength(), () -> Footer.of(trailer, trailer.decode()));
     }
 
     private static Trailer committedTrailer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
@@ -296,10 +296,16 @@ public final class ParquetFiles {
     private <T> T inspect(StoredFile file, long size, Binding binding, FooterTurns turns, Function<Inspected, T> use) {
         byte[] whole = file.etag() != null && size <= WHOLE_FILE_BYTES ? file.read(0, size) : null;
         byte[] tail = whole == null ? Trailer.tailOf(file, size) : whole;
-        return turns.during(
-                scheduler,
-                Trailer.lengthOf(file, size, tail),
-                () -> use.apply(decode(file, size, binding, Trailer.find(file, size, tail), whole)));
+        int footerBytes = Trailer.lengthOf(file, size, tail);
+        // Every chunk of a small file is checked, and a large footer means that there are hundreds.
+        boolean fetchesPages = whole == null
+                && turns == FooterTurns.CHECKING
+                && FooterTurns.isLarge(footerBytes)
+                && size - footerBytes <= BlockSums.SMALL_FILE_BYTES;
+        return turns.during(scheduler, footerBytes, fetchesPages ? size : 0, () -> {
+            StoredFile stored = fetchesPages ? preloaded(file, file.read(0, size)) : file;
+            return use.apply(decode(stored, size, binding, Trailer.find(stored, size, tail), whole));
+        });
     }
 
     private static Inspected decode(
