@@ -14,7 +14,7 @@ public final class FeatureLevel {
     public static final int FIRST = 1;
 
     /** The highest that this release can read. */
-    public static final int NEWEST = 3;
+    public static final int NEWEST = 4;
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
