@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.timeline.state.FileSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -90,6 +91,16 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(".*\\.(Scheduler|ObjectStore)|java\\.util\\.concurrent\\..*|java\\.nio\\.file\\..*")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyCheckpointsKnowHowFilesAreKept() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.(FileSet|CheckpointForm).*")
+                .should()
+                .callMethod(FileSet.class, "byId")
                 .check(CLASSES);
     }
 

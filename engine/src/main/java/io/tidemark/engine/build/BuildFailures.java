@@ -93,9 +93,8 @@ final class BuildFailures {
 
     private void onDamage(DamagedObjectException damage) {
         TableState state = term.confirmedState();
-        state.retainedFiles()
+        state.retainedLives(damage.location())
                 .map(DataFile::source)
-                .filter(file -> file.location().equals(damage.location()))
                 .findFirst()
                 .ifPresent(file -> confirm(file, damage));
         for (Segment segment : state.index(index.id()).backfill().segments().values()) {
@@ -141,7 +140,7 @@ final class BuildFailures {
         if (isLost(file)) {
             // Cleanup may have taken the file meanwhile.
             if (term.confirmedState()
-                    .retainedFiles()
+                    .retainedLives(file.location())
                     .anyMatch(retained -> retained.source().equals(file))) {
                 fail(damage);
             }

@@ -13,7 +13,6 @@ import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
@@ -198,10 +197,7 @@ public final class Cleanup {
     }
 
     private void expire(TableState state, long horizon, long voidBefore, Effort effort) {
-        List<Long> dead = state.files().byId().values().stream()
-                .filter(file -> file.removedAt() <= horizon)
-                .map(DataFile::id)
-                .toList();
+        List<Long> dead = state.files().idsRemovedThrough(horizon);
         if (dead.isEmpty()
                 && horizon == state.horizon()
                 && voidBefore == state.ledger().voidBefore()) {

@@ -12,6 +12,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -152,9 +153,9 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
     /** A path has values also where its file has those columns too, as in every partitioned Iceberg table. */
     boolean mayHaveHadPathValues(TableState state) {
         return !PathColumns.of(state.header().properties()).isEmpty()
-                || state.files().byId().values().stream()
-                        .anyMatch(file -> file.source().outsideStore()
-                                && hasValues(file.source().location()))
+                || state.files()
+                        .with(FileTrait.OUTSIDE_STORE)
+                        .anyMatch(file -> hasValues(file.source().location()))
                 || !node.store().list(paths.released(), 1).isEmpty();
     }
 

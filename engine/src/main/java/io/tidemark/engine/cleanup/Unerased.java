@@ -153,7 +153,8 @@ public record Unerased(NodeContext node, TableState state) {
     }
 
     private Stream<Holder> dataFiles(boolean outsideStore) {
-        return state.files().byId().values().stream()
+        return state.files()
+                .all()
                 .filter(file -> file.source().outsideStore() == outsideStore)
                 .filter(file -> file.removed() ? ReleasedFiles.mayHoldErasedRows(state, file) : file.deadRows() > 0)
                 .map(file -> file.removed()
@@ -171,7 +172,8 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Stream<Holder> released() {
         // A file that was indexed afresh is in the table again, under another id.
-        Set<String> seen = state.files().byId().values().stream()
+        Set<String> seen = state.files()
+                .all()
                 .map(file -> file.source().location())
                 .collect(Collectors.toCollection(HashSet::new));
         return new ReleasedFiles(node, state.paths())
@@ -347,9 +349,8 @@ public record Unerased(NodeContext node, TableState state) {
         if (!mayBeOfFirstRelease) {
             return Stream.empty();
         }
-        List<String> locations = state.files().byId().values().stream()
-                .map(file -> file.source().location())
-                .toList();
+        List<String> locations =
+                state.files().all().map(file -> file.source().location()).toList();
         long inState = locations.size()
                 - new TakenFiles(node, state, () -> state).untaken(locations).size();
         long taken = state.ledger().takenIn().size()

@@ -57,7 +57,9 @@ public final class SmallFiles {
 
     /** The newest first. */
     static Stream<DataFile> of(Term term) {
-        return term.state().files().byId().descendingMap().values().stream()
+        return term.state()
+                .files()
+                .newestFirst()
                 .filter(file -> !file.removed() && CompactionPlan.joinable(file, term.settings()));
     }
 }

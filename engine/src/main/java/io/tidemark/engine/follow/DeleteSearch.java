@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.timeline.state.FileTrait;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -66,9 +67,8 @@ final class DeleteSearch {
         ids.addAll(suspects.keySet());
         if (complete) {
             round.before()
-                    .filesAt(round.before().instant())
-                    .filter(file -> file.vector() != null
-                            && round.target(file.id(), null).endStep() > 0)
+                    .filesAt(round.before().instant(), FileTrait.WITH_VECTOR)
+                    .filter(file -> round.target(file.id(), null).endStep() > 0)
                     .forEach(file -> ids.add(file.id()));
         }
         List<Target> targets = ids.stream()

@@ -106,9 +106,7 @@ public final class Follower {
      */
     public void expireIfRemoved(String location) {
         // A reader may have seen the file in a record whose put this sequencer is still waiting for.
-        if (term.confirmedState()
-                .retainedFiles()
-                .noneMatch(file -> file.source().location().equals(location))) {
+        if (term.confirmedState().retainedLives(location).findAny().isEmpty()) {
             return;
         }
         SourceHead head = catchUp(PATIENCE);
@@ -122,11 +120,7 @@ public final class Follower {
     }
 
     static Cleaned expiryBefore(long oldest, TableState state) {
-        List<Long> dead = state.files().byId().values().stream()
-                .filter(file -> file.removedAt() <= oldest)
-                .map(DataFile::id)
-                .toList();
-        return new Cleaned(oldest, 0, dead, List.of());
+        return new Cleaned(oldest, 0, state.files().idsRemovedThrough(oldest), List.of());
     }
 
     /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
@@ -153,9 +147,7 @@ public final class Follower {
 
     /** A live file hides a removed one of its path, unless the path has passed to other bytes. */
     private static OptionalLong removalOf(String location, TableState state) {
-        List<DataFile> files = state.retainedFiles()
-                .filter(file -> file.source().location().equals(location))
-                .toList();
+        List<DataFile> files = state.retainedLives(location).toList();
         return files.stream()
                 .filter(file -> file.removed()
                         && files.stream()

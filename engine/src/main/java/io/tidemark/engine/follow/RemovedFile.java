@@ -19,9 +19,7 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
 
     /** Throws {@code refused} while the lake cannot tell. */
     boolean isGone(SourceHead head) {
-        List<DataFile> lives = state.retainedFiles()
-                .filter(file -> file.source().location().equals(location))
-                .toList();
+        List<DataFile> lives = state.retainedLives(location).toList();
         boolean listed = lives.stream().anyMatch(file -> isInAListedSnapshot(file, head));
         try {
             if (store.stat(location).orElse(null) instanceof ObjectInfo found) {

@@ -9,9 +9,7 @@ import io.tidemark.timeline.state.TableState;
 /** A source that is replaced keeps its field ids whatever their new types, so today's columns may not fit its earlier files. */
 record RetypedFile(ParquetFiles parquet, TableState state, String location) {
     boolean fitsNoLonger() {
-        return state.retainedFiles()
-                .filter(file -> file.removed() && file.source().location().equals(location))
-                .anyMatch(this::isMisfit);
+        return state.retainedLives(location).filter(DataFile::removed).anyMatch(this::isMisfit);
     }
 
     private boolean isMisfit(DataFile file) {

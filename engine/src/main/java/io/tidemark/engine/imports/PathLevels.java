@@ -6,6 +6,7 @@ import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
@@ -49,9 +50,8 @@ final class PathLevels {
     }
 
     private static Stream<String> partitioned(TableState table) {
-        return table.retainedFiles()
+        return table.retainedFiles(FileTrait.WITH_PATH_VALUES)
                 .map(DataFile::source)
-                .filter(source -> !source.binding().constants().isEmpty())
                 .map(ParquetSource::location);
     }
 

@@ -7,6 +7,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +93,7 @@ public final class PathSpellings {
     }
 
     private static Set<String> textsIn(TableState table, Column column) {
-        return table.retainedFiles()
+        return table.retainedFiles(FileTrait.WITH_PATH_VALUES)
                 .map(file -> file.source().binding().constants().get(column.id()))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());

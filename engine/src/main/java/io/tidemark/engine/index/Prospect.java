@@ -17,7 +17,7 @@ enum Prospect {
     static Prospect of(Run run, TableState state, Settings settings) {
         Prospect prospect = GONE;
         for (long id : run.fileIds()) {
-            if (state.files().byId().get(id) instanceof DataFile file && !file.removed()) {
+            if (state.files().find(id) instanceof DataFile file && !file.removed()) {
                 if (state.following() != null || !CompactionPlan.joinable(file, settings)) {
                     return LASTING;
                 }

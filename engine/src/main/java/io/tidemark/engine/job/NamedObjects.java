@@ -5,12 +5,12 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
-import java.util.Collection;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -19,9 +19,12 @@ public final class NamedObjects {
     private NamedObjects() {}
 
     public static Stream<String> of(TableState state) {
-        Collection<DataFile> files = state.files().byId().values();
-        Stream<Slice> vectors =
-                files.stream().map(DataFile::vector).filter(Objects::nonNull).map(VectorRef::slice);
+
+        Stream<Slice> vectors = state.files()
+                .with(FileTrait.WITH_VECTOR)
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .map(VectorRef::slice);
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
@@ -30,7 +33,8 @@ public final class NamedObjects {
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
         Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
         return Stream.concat(
-                files.stream()
+                state.files()
+                        .all()
                         .flatMap(file -> Stream.concat(
                                 Stream.of(file.source().location()),
                                 Stream.ofNullable(file.source().storedSums()))),

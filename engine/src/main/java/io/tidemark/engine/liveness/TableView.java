@@ -14,9 +14,6 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,22 +120,6 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
     /** The file that a part of a commit added, even if it has been removed since. Null for deletes, or once expired. */
     @Nullable
     public DataFile fileOf(PartKeys part) {
-        // Ids ascend with the instant and the part.
-        NavigableMap<Long, DataFile> files = state.files().byId();
-        long low = 0;
-        long high = state.files().nextId() - 1;
-        while (low <= high) {
-            long middle = (low + high) >>> 1;
-            Map.Entry<Long, DataFile> next = files.ceilingEntry(middle);
-            int order = next == null ? 1 : next.getValue().compareWith(part);
-            if (order > 0) {
-                high = middle - 1;
-            } else if (order < 0) {
-                low = Objects.requireNonNull(next).getKey() + 1;
-            } else {
-                return state.file(Objects.requireNonNull(next).getKey());
-            }
-        }
-        return null;
+        return state.files().addedBy(part) instanceof DataFile file ? state.file(file.id()) : null;
     }
 }

@@ -53,7 +53,7 @@ public final class MatchFinder {
         Search search = new Search(
                 index,
                 ranges,
-                id -> state.files().byId().get(id) instanceof DataFile file && file.visibleAt(at) && among.test(id),
+                id -> state.files().find(id) instanceof DataFile file && file.visibleAt(at) && among.test(id),
                 limits);
         Map<Long, Long> entries = new TreeMap<>();
         if (!ranges.ranges().isEmpty()) {

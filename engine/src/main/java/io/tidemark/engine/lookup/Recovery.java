@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -83,17 +84,17 @@ public final class Recovery {
     private record Harmed(Index index, boolean reported) {}
 
     private static boolean holdsRowsIn(TableState state, String location) {
-        return state.retainedFiles()
-                        .anyMatch(file -> file.source().location().equals(location)
-                                || (file.vector() instanceof VectorRef vector
-                                        && vector.slice().location().equals(location)))
+        return isDataFile(state, location)
+                || state.retainedFiles(FileTrait.WITH_VECTOR)
+                        .anyMatch(file -> file.vector() instanceof VectorRef vector
+                                && vector.slice().location().equals(location))
                 || state.tail().log().shards().stream()
                         .anyMatch(shard -> shard.slice().location().equals(location))
                 || holdsKeysIn(state, location);
     }
 
     private static boolean isDataFile(TableState state, String location) {
-        return state.retainedFiles().anyMatch(file -> file.source().location().equals(location));
+        return state.retainedLives(location).findAny().isPresent();
     }
 
     private static boolean holdsKeysIn(TableState state, String location) {

@@ -37,7 +37,7 @@ record RunLives(TableState state, ReadCache cache) {
     }
 
     private boolean isInTable(long id) {
-        return state.files().byId().get(id) instanceof DataFile file && !file.removed();
+        return state.files().find(id) instanceof DataFile file && !file.removed();
     }
 
     private Life lifeOf(Run run) {
@@ -46,7 +46,7 @@ record RunLives(TableState state, ReadCache cache) {
         long lastToLeave = Run.DROPPED;
         long allUpsertedFrom = 0;
         for (long id : run.fileIds()) {
-            DataFile file = state.files().byId().get(id);
+            DataFile file = state.files().find(id);
             // A lookup on an older state may still see a file that this one has forgotten.
             long removedAt = file == null ? state.instant() : file.removedAt();
             from = Math.min(from, file == null ? 0 : file.addedAt());

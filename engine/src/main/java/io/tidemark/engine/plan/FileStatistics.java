@@ -99,8 +99,7 @@ public final class FileStatistics {
 
     private Map<Long, KeyRange> boundsOf(long block, int column) {
         long end = (block + 1) * blockFiles;
-        List<DataFile> files =
-                List.copyOf(state.files().byId().subMap(block * blockFiles, end).values());
+        List<DataFile> files = state.files().between(block * blockFiles, end).toList();
         if (state.files().nextId() < end) {
             return only(column, ofNewest(files, block));
         }

@@ -50,9 +50,8 @@ public final class PlanObjects {
         long last = Long.parseLong(bounds.group(2));
         return last < state.files().nextId()
                 && state.files()
-                                .byId()
-                                .subMap(Long.parseLong(bounds.group(1)), last + 1)
-                                .size()
+                                .between(Long.parseLong(bounds.group(1)), last + 1)
+                                .count()
                         < Integer.parseInt(bounds.group(3));
     }
 

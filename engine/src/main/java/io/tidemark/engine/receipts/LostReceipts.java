@@ -6,6 +6,7 @@ import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
@@ -54,8 +55,8 @@ public record LostReceipts(Term term) {
     public void giveUp(ReceiptRun lost, Function<TableState, Stream<String>> replacedFiles) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Duration.ZERO)) {
             TableState state = job.snapshot();
-            Stream<String> kept = state.files().byId().values().stream()
-                    .filter(file -> file.source().outsideStore())
+            Stream<String> kept = state.files()
+                    .with(FileTrait.OUTSIDE_STORE)
                     .map(file -> file.source().location());
             // No run may be empty, and nothing can be committed under the lost one's name.
             Stream<ReceiptKey> keys = Stream.of(kept, replacedFiles.apply(state), Stream.of(lost.location()))

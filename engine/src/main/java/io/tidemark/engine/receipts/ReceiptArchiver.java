@@ -54,7 +54,8 @@ public record ReceiptArchiver(Term term, int batch) {
         Set<ReceiptKey> stillThere = Stream.concat(
                         term.node().store().list(incoming, Integer.MAX_VALUE).stream()
                                 .map(ObjectInfo::location),
-                        state.files().byId().values().stream()
+                        state.files()
+                                .all()
                                 .map(file -> file.source().location())
                                 .filter(location -> location.startsWith(incoming)))
                 .map(ReceiptKey::of)

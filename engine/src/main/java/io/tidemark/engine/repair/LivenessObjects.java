@@ -8,6 +8,7 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ record LivenessObjects(TableState state) {
         for (DeleteLogShard shard : state.tail().log().shards()) {
             of.apply(shard.slice()).shards().add(shard);
         }
-        state.retainedFiles()
+        state.retainedFiles(FileTrait.WITH_VECTOR)
                 .flatMap(file -> Stream.ofNullable(file.vector()))
                 .forEach(vector -> of.apply(vector.slice()).vectors().add(vector.slice()));
         return reads;

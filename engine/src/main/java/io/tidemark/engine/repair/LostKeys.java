@@ -96,8 +96,7 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
         return new LivenessObjects(state)
                 .parts().stream()
                         .filter(part -> part.keys().slice().location().equals(location))
-                        .flatMap(part -> state.files().addedAt(part.instant()).stream()
-                                .filter(added -> added.compareWith(part) == 0));
+                        .flatMap(part -> Stream.ofNullable(state.files().addedBy(part)));
     }
 
     private Optional<DamagedObjectException> damageOf(TableState state, String location, Runnable read) {

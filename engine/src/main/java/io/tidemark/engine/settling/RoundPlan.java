@@ -104,14 +104,10 @@ record RoundPlan(
     }
 
     private static List<DataFile> addedAfter(TableState state, long instant) {
-        List<DataFile> files = new ArrayList<>();
-        for (DataFile file : state.files().byId().descendingMap().values()) {
-            if (file.addedAt() <= instant) {
-                break;
-            }
-            files.add(Objects.requireNonNull(state.file(file.id())));
-        }
-        return files.reversed();
+        return state.files()
+                .addedAfter(instant)
+                .map(file -> Objects.requireNonNull(state.file(file.id())))
+                .toList();
     }
 
     /** Ids ascend with the instant and the part. */

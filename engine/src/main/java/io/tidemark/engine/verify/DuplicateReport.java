@@ -9,6 +9,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -61,7 +62,9 @@ public final class DuplicateReport {
     /** A write from before the index was ready may have replaced the rows that shared its key. */
     private static boolean missesWrites(TableState state, Index index) {
         return state.tail().unsettledBy(index.outcome())
-                && state.filesAt(state.instant()).anyMatch(file -> !file.upserted());
+                && state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
+                        .findAny()
+                        .isPresent();
     }
 
     /** Does nothing while the count has to wait for entries, for settling or for workers. */
@@ -98,8 +101,8 @@ public final class DuplicateReport {
     }
 
     private static List<DataFile> searched(TableState state) {
-        return state.filesAt(state.instant())
-                .filter(file -> !file.upserted() && state.tail().isPastOwnCommit(file))
+        return state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
+                .filter(state.tail()::isPastOwnCommit)
                 .toList();
     }
 

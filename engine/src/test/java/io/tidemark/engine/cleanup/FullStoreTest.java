@@ -85,7 +85,9 @@ class FullStoreTest {
                 server.execute("t", new CreateIndex(new IndexPlanned("i", "i", List.of("n"), null, 0)));
                 await().atMost(Duration.ofMinutes(2))
                         .until(() -> !server.index("t", "i").building());
-                replaced = server.table("t").files().byId().values().stream()
+                replaced = server.table("t")
+                        .files()
+                        .all()
                         .filter(file -> file.removedAt() <= server.table("t").instant())
                         .map(file -> file.source().location())
                         .toList();

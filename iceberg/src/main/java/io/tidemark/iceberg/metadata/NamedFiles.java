@@ -34,7 +34,8 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
 
     /** Paths in the table's own folders are left out: they hold no values, and each server may spell them its own way. */
     public List<String> namingOthers(List<ObjectInfo> metadata, TableState state) {
-        Set<String> known = state.files().byId().values().stream()
+        Set<String> known = state.files()
+                .all()
                 .map(file -> file.source().location())
                 .filter(Locations::isUri)
                 .map(location -> IcebergPaths.of(store, location))

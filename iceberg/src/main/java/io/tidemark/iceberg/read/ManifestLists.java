@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
@@ -40,8 +41,9 @@ final class ManifestLists {
             return new Load(
                     mayHaveDeletes(state),
                     python,
-                    state.files().byId().values().stream()
-                            .filter(file -> file.source().binding().quirk() != null && !file.visibleAt(state.instant()))
+                    state.files()
+                            .with(FileTrait.WITH_QUIRK)
+                            .filter(file -> !file.visibleAt(state.instant()))
                             .toList());
         }
     }
@@ -64,8 +66,7 @@ final class ManifestLists {
 
     private static boolean mayHaveDeletes(TableState state) {
         return state.schema().keyed()
-                || state.files().byId().values().stream()
-                        .anyMatch(file -> state.tail().mayHaveDeletes(file, state.instant()));
+                || state.files().all().anyMatch(file -> state.tail().mayHaveDeletes(file, state.instant()));
     }
 
     /** All the snapshot's files, unless one of them cannot be handed out. */

@@ -163,7 +163,7 @@ public final class TableLoader {
                 .unsoundAmong(
                         whole.isEmpty()
                                 ? addedOnly.stream().flatMap(added -> state.files().addedAt(added.instant()).stream())
-                                : state.files().byId().values().stream());
+                                : state.files().all());
         Map<Long, String> lists = new HashMap<>();
         write(whole, PARALLEL_SNAPSHOTS, listsOf.andThen(writer -> writer.whole(unsound)), lists);
         write(addedOnly, PARALLEL_ADDED_LISTS, listsOf.andThen(writer -> writer.added(unsound)), lists);

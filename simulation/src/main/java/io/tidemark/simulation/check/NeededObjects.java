@@ -19,7 +19,7 @@ final class NeededObjects {
         if (state.header().dropped()) {
             return needed;
         }
-        for (DataFile file : state.files().byId().values()) {
+        for (DataFile file : state.files().all().toList()) {
             if (file.removedAt() > state.horizon()) {
                 needed.add(file.source().location());
                 if (file.vector() instanceof VectorRef vector) {

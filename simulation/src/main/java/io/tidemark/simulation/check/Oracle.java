@@ -239,11 +239,8 @@ public final class Oracle implements StoreWatcher {
 
     private boolean isStatisticsOfItsFiles(String location) {
         return location.startsWith(state().paths().plans() + "bounds-")
-                && state().files()
-                        .byId()
-                        .keySet()
-                        .containsAll(FileStatistics.decode(objects.get(location), location)
-                                .keySet());
+                && FileStatistics.decode(objects.get(location), location).keySet().stream()
+                        .allMatch(id -> state().files().find(id) != null);
     }
 
     @Override

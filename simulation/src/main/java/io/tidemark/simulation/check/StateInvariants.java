@@ -57,7 +57,7 @@ final class StateInvariants {
         for (StoredRun stored : index.coverage().runs().values()) {
             Arrays.stream(stored.run().fileIds()).forEach(accounted::add);
         }
-        for (DataFile file : state.files().byId().values()) {
+        for (DataFile file : state.files().all().toList()) {
             Violation.unless(
                     file.removedAt() <= state.horizon()
                             || accounted.contains(file.id())

@@ -9,7 +9,7 @@ import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Losses;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Violation;
-import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.Collection;
@@ -99,9 +99,7 @@ final class Ending {
         }
         return Stream.concat(
                         oracle.garbage().stream(),
-                        oracle.state().files().byId().values().stream()
-                                .filter(DataFile::removed)
-                                .map(file -> "file " + file.id()))
+                        oracle.state().files().with(FileTrait.REMOVED).map(file -> "file " + file.id()))
                 .toList();
     }
 

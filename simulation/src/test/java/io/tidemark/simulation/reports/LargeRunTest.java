@@ -167,7 +167,7 @@ class LargeRunTest {
 
             story.client.execute(new ReportDamagedRun(story.state().index("id").id(), lost.getFirst()));
             story.meanwhile(client -> Client.succeeds(() -> client.execute(new Clean(0L, false))));
-            story.await("expiry", () -> story.state().files().byId().isEmpty());
+            story.await("expiry", () -> story.state().files().stored().files() == 0);
             assertThat(onlyRun(story).damaged()).isNotEmpty();
             workers.forEach(Machine::restart);
             story.await("the repair", () -> runs(story).noneMatch(stored -> stored.id() == before.id()));

@@ -39,7 +39,7 @@ public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, Li
         draft.ledger = draft.ledger.voidedBefore(voidBefore).voiding(voidedFiles, draft.instant);
 
         for (long id : expiredFiles) {
-            DataFile file = draft.files.byId().get(id);
+            DataFile file = draft.files.find(id);
             if (file != null) {
                 draft.files = draft.files.expire(file);
             }

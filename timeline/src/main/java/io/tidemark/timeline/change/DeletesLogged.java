@@ -38,8 +38,7 @@ public record DeletesLogged(long pin, long through, List<Long> behind, List<Dele
             }
         }
         // Compaction's outputs, whether committed since the snapshot or just about to be, are settled less far.
-        Stream<Long> newFiles =
-                draft.files.byId().tailMap(fileIds, true).values().stream().map(DataFile::foldedThrough);
+        Stream<Long> newFiles = draft.files.between(fileIds, Long.MAX_VALUE).map(DataFile::foldedThrough);
         Stream<Long> compactions = draft.pins.values().stream()
                 .filter(held -> held.kind() == Pin.Kind.COMPACT)
                 .map(Pin::settledThrough);

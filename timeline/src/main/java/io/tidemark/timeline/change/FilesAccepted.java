@@ -16,7 +16,7 @@ public record FilesAccepted(Map<Long, Identity> files) implements Change {
     @Override
     public void apply(Draft draft) {
         files.forEach((id, found) -> {
-            if (draft.files.byId().get(id) instanceof DataFile file) {
+            if (draft.files.find(id) instanceof DataFile file) {
                 draft.files =
                         draft.files.replace(file.withSource(file.source().withIdentity(found.etag(), found.digest())));
             }

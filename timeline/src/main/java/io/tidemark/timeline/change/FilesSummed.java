@@ -22,7 +22,7 @@ public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
     @Override
     public void apply(Draft draft) {
         files.forEach((id, sums) -> {
-            if (draft.files.byId().get(id) instanceof DataFile file
+            if (draft.files.find(id) instanceof DataFile file
                     && sums.digest().equals(file.source().digest())) {
                 draft.files = draft.files.replace(file.withSource(file.source().withBlockSums(sums.location())));
             }

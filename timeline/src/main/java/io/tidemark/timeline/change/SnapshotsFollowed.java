@@ -56,7 +56,7 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
         }
         if (vectors != null) {
             vectors.byFile.forEach((id, vector) -> draft.files = draft.files.replace(
-                    Objects.requireNonNull(draft.files.byId().get(id)).withVector(vector.since(draft.timeMillis))));
+                    Objects.requireNonNull(draft.files.find(id)).withVector(vector.since(draft.timeMillis))));
         }
     }
 

@@ -28,7 +28,7 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
     @Override
     public void apply(Draft draft) {
         vectors.forEach((id, vector) -> {
-            DataFile file = draft.files.byId().get(id);
+            DataFile file = draft.files.find(id);
             if (file != null) {
                 VectorRef old = file.vector();
                 draft.files = draft.files.replace(file.withVector(
@@ -36,7 +36,7 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
             }
         });
         for (long id : files) {
-            DataFile file = draft.files.byId().get(id);
+            DataFile file = draft.files.find(id);
             if (file != null && file.foldedThrough() < through) {
                 draft.files = draft.files.replace(file.withFoldedThrough(through));
             }

@@ -82,13 +82,17 @@ public record TableState(
 
     /** Null once the file has expired. */
     public @Nullable DataFile file(long id) {
-        DataFile file = files.byId().get(id);
+        DataFile file = files.find(id);
         return file == null ? null : tail.current(file);
     }
 
     /** In id order. */
     public Stream<DataFile> filesAt(long at) {
-        return files.byId().values().stream().filter(file -> file.visibleAt(at)).map(tail::current);
+        return files.all().filter(file -> file.visibleAt(at)).map(tail::current);
+    }
+
+    public Stream<DataFile> filesAt(long at, FileTrait trait) {
+        return files.with(trait).filter(file -> file.visibleAt(at)).map(tail::current);
     }
 
     /** The files of every retained instant, in id order. */
@@ -97,13 +101,24 @@ public record TableState(
     }
 
     public Stream<DataFile> retainedFiles(long fromId, long toId) {
-        return files.byId().subMap(fromId, toId).values().stream()
-                .filter(file -> file.removedAt() > horizon)
-                .map(tail::current);
+        return retained(files.between(fromId, toId));
+    }
+
+    public Stream<DataFile> retainedFiles(FileTrait trait) {
+        return retained(files.with(trait));
+    }
+
+    /** Each life of the file at a location that a retained instant has. */
+    public Stream<DataFile> retainedLives(String location) {
+        return retained(files.locatedAt(location));
+    }
+
+    private Stream<DataFile> retained(Stream<DataFile> found) {
+        return found.filter(file -> file.removedAt() > horizon).map(tail::current);
     }
 
     public boolean retains(long fileId) {
-        DataFile file = files.byId().get(fileId);
+        DataFile file = files.find(fileId);
         return file != null && file.removedAt() > horizon;
     }
 

@@ -9,6 +9,7 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -106,7 +107,7 @@ record Hibernation(Host host, Timeline timeline) {
 
     /** The next time by which a file with dead rows must be rewritten. */
     private static long nextErasure(TableState state, long nowMillis) {
-        return state.filesAt(state.instant())
+        return state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
                 .map(DataFile::vector)
                 .filter(Objects::nonNull)
                 .mapToLong(vector -> state.header().retention().erasureDeadline(vector.sinceMillis(), nowMillis))
