@@ -42,9 +42,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits, Set<String> timesOfDay) {}
 
+    /** The file of that name, or the data files of a folder. */
+    public List<String> filesAt(String place) {
+        return policy.expand(server.fileRoom().listing(context.store(), context.scheduler()), place);
+    }
+
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
     public List<String> filesAt(String place, String name) {
-        List<String> files = policy.expand(context.store(), place);
+        List<String> files = filesAt(place);
         String location = policy.check(place);
         if (files.size() == 1 && policy.check(files.getFirst()).equals(location)) {
             return files;
@@ -96,6 +101,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .isPresent()) {
             return commit;
         }
+        server.fileRoom().require(files.size());
         if (commit.imports() || (Committed.neverWritten(table) && !commit.upsert())) {
             new LoggedFiles(context, policy).requireLive(files);
         }

@@ -43,12 +43,10 @@ final class FolderSource {
         this.policy = policy;
     }
 
-    ForeignTable read(String source) {
+    /** @param listed the data files at the source */
+    ForeignTable read(String source, List<String> listed) {
         String folder = policy.check(source).replaceFirst("/?$", "/");
-        List<String> locations = policy.expand(context.store(), source).stream()
-                .map(policy::check)
-                .distinct()
-                .toList();
+        List<String> locations = listed.stream().map(policy::check).distinct().toList();
 
         // A named file, or those behind links. The folder's own logs have been looked for.
         LoggedFiles logged = new LoggedFiles(context, policy);

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.transfer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
@@ -13,6 +14,7 @@ import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +74,23 @@ public final class Importer {
     private TableState create(ImportRequest request, Caller caller) {
         Names.check("table", request.table());
         FreeName vacancy = server.vacancy(request.table(), caller);
-        ForeignTable foreign = read(request);
+        FileRoom room = server.fileRoom();
+        if (request.iceberg()) {
+            ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source()));
+            room.require(foreign.files().size());
+            return room.during(foreign.files().size(), () -> create(request, vacancy, foreign));
+        }
+        List<String> files = new NewPartitions(context, server, policy).filesAt(request.source());
+        room.require(files.size());
+        return room.during(
+                files.size(),
+                () -> create(
+                        request,
+                        vacancy,
+                        read(request, () -> new FolderSource(context, policy).read(request.source(), files))));
+    }
+
+    private TableState create(ImportRequest request, FreeName vacancy, ForeignTable foreign) {
         TableHeader plain = TableHeaders.of(
                 vacancy.newId(context.scheduler()),
                 request.table(),
@@ -88,13 +107,9 @@ public final class Importer {
         return server.createTable(vacancy, header, first);
     }
 
-    private ForeignTable read(ImportRequest request) {
+    private static ForeignTable read(ImportRequest request, Supplier<ForeignTable> source) {
         try {
-            return Json.read(
-                    "table at " + request.source(),
-                    () -> request.iceberg()
-                            ? new IcebergSource(context, policy).read(request.source())
-                            : new FolderSource(context, policy).read(request.source()));
+            return Json.read("table at " + request.source(), source::get);
         } catch (DamagedObjectException e) {
             throw ErrorCode.INVALID.error(e.getMessage(), e);
         }

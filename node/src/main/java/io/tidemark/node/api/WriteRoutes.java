@@ -154,7 +154,10 @@ record WriteRoutes(
     }
 
     private long commitTo(Target target, Commit commit) {
-        return target.execute(new ReportedCommit(partitions.resolve(target.table(), commit)));
+        return server.fileRoom()
+                .during(
+                        commit.files().size(),
+                        () -> target.execute(new ReportedCommit(partitions.resolve(target.table(), commit))));
     }
 
     private void markIfSequencer(Exchange exchange) {

@@ -13,6 +13,11 @@ public interface Membership {
         return List.of();
     }
 
+    /** The least heap that any server has. */
+    default long smallestServerHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
     /** The highest feature level that this node can read. */
     default int readableLevel() {
         return FeatureLevel.NEWEST;

@@ -3,6 +3,7 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -46,6 +47,7 @@ public final class Server implements AutoCloseable {
     private final HostedTables tables;
     private final StepDownPolicy stepDown;
     private final TableMaker maker;
+    private final FileRoom fileRoom;
     private final RepeatedCreations creations;
     private final DropsByName dropsByName;
     private final ForerunnerRequests forerunners;
@@ -72,6 +74,7 @@ public final class Server implements AutoCloseable {
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
+        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::knownTables);
         this.creations = new RepeatedCreations(host, tables);
         this.forerunners = new ForerunnerRequests(node);
         this.dropsByName = new DropsByName(host, tables);
@@ -290,6 +293,10 @@ public final class Server implements AutoCloseable {
     /** Why this server has stood down, if it has. */
     public Optional<String> unfitness() {
         return host.candidacy().unfitness();
+    }
+
+    public FileRoom fileRoom() {
+        return fileRoom;
     }
 
     public WritesInFlight writes() {

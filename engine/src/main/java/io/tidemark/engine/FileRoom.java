@@ -1,0 +1,108 @@
+package io.tidemark.engine;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapShare;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * How many more files the servers can take in. Each server holds the list of files of every open table, and a take-in is
+ * one record that each must decode, so the smallest heap decides. The figures are in journal/room-for-files.md.
+ */
+public final class FileRoom {
+    public static final long BYTES_OF_A_FILE = 1024;
+    public static final long BYTES_OF_A_FOLLOWED_FILE = 1536;
+    /** Until its record is applied, a new file is also in a listing, a request and that record's encodings. */
+    public static final long BYTES_OF_TAKING_A_FILE = 2048;
+
+    /** Requests of fewer files hardly show in a heap. It is also one page of a listing on S3. */
+    private static final int FEW_FILES = 1000;
+    /** Hadoop puts a checksum file beside each data file. */
+    private static final int LISTED_FOR_A_FILE = 2;
+
+    private final LongSupplier smallestHeapBytes;
+    private final Supplier<List<TableState>> openTables;
+    private final AtomicLong filesOnTheirWay = new AtomicLong();
+    private final HeapShare longListings = new HeapShare(1);
+
+    public FileRoom(LongSupplier smallestHeapBytes, Supplier<List<TableState>> openTables) {
+        this.smallestHeapBytes = smallestHeapBytes;
+        this.openTables = openTables;
+    }
+
+    /** The most that one request may add. A quarter of the heap is left for all else, since caches give way. */
+    public long mostFiles() {
+        long held = openTables.get().stream()
+                .mapToLong(table -> table.files().stored().files()
+                        * (table.following() == null ? BYTES_OF_A_FILE : BYTES_OF_A_FOLLOWED_FILE))
+                .sum();
+        return Math.max(0, smallestHeapBytes.getAsLong() / 4 * 3 - held) / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+    }
+
+    /** Throws {@code too_large} unless that many more files fit. */
+    public void require(long files) {
+        if (files > mostFiles()) {
+            throw refuse("take " + files + " more files");
+        }
+    }
+
+    /** Runs a take-in, or throws {@code unavailable} if others that are running leave it no room. */
+    public <T> T during(long files, Supplier<T> takeIn) {
+        if (files < FEW_FILES) {
+            return takeIn.get();
+        }
+        long others = filesOnTheirWay.getAndAdd(files);
+        try {
+            if (others > 0 && others + files > mostFiles()) {
+                throw ErrorCode.UNAVAILABLE.error("Cannot take " + files + " files while " + others
+                        + " others are being taken in. Repeat the request.");
+            }
+            return takeIn.get();
+        } finally {
+            filesOnTheirWay.addAndGet(-files);
+        }
+    }
+
+    /** The same store, for listing a user's folder. It refuses one whose names alone would crowd the heap. */
+    public ObjectStore listing(ObjectStore store, Scheduler scheduler) {
+        return new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> list(String folder, int limit) {
+                if (limit < Integer.MAX_VALUE) {
+                    return store.list(folder, limit);
+                }
+                List<ObjectInfo> first = store.list(folder, FEW_FILES);
+                return first.size() < FEW_FILES ? first : longListings.during(scheduler, 1, () -> whole(store, folder));
+            }
+        };
+    }
+
+    private List<ObjectInfo> whole(ObjectStore store, String folder) {
+        int most = Math.clamp(LISTED_FOR_A_FILE * mostFiles(), FEW_FILES, Integer.MAX_VALUE - 1);
+        List<ObjectInfo> listed = store.list(folder, most + 1);
+        if (listed.size() > most) {
+            throw refuse("take " + folder + ", which has over " + most + " files");
+        }
+        return listed;
+    }
+
+    /** @param what completes "Cannot ..." */
+    public TidemarkException refuse(String what) {
+        long held = openTables.get().stream()
+                .mapToLong(table -> table.files().stored().files())
+                .sum();
+        return ErrorCode.TOO_LARGE.error("Cannot " + what + ": the limit is " + mostFiles()
+                + " files at once, since the smallest server has a heap of " + (smallestHeapBytes.getAsLong() >> 20)
+                + " MiB and the open tables hold " + held + " files. Give every server more memory, or take in fewer"
+                + " files at a time. A file needs " + ((BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE) >> 10)
+                + " KiB while it is taken in, and " + (BYTES_OF_A_FILE >> 10) + " KiB afterwards.");
+    }
+}

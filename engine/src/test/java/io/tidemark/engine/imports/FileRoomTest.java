@@ -1,0 +1,115 @@
+package io.tidemark.engine.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.FileRoom;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Membership;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.Retention;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Another server has a heap for twelve new files. */
+class FileRoomTest {
+    private static final String LAKE = "s3://lake/";
+    private static final Schema SCHEMA = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final ImportPolicy policy = new ImportPolicy(List.of(URI.create(LAKE)), List.of());
+    private final NodeContext node = new NodeContext(
+            scheduler,
+            store,
+            new ReadCache(scheduler, 0),
+            (_, message, _) -> handle(message),
+            new SimpleMeterRegistry(),
+            Settings.DEFAULT);
+    private final Server server = new Server(node, "server", policy, new Membership() {
+        @Override
+        public long smallestServerHeapBytes() {
+            return 48 << 10;
+        }
+    });
+    private final NewPartitions partitions = new NewPartitions(node, server, policy);
+
+    @BeforeEach
+    void start() {
+        server.start();
+        List.of("a", "b").forEach(name -> server.createTable(new TableDefinition(name, SCHEMA, Retention.DEFAULT)));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+        scheduler.close();
+    }
+
+    @Test
+    void theFilesOfOtherTablesCountAndARepeatKeepsItsInstant() {
+        assertThatThrownBy(() -> commit("a", 13))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE)
+                .hasMessageContaining("the limit is 12 files");
+        long instant = commit("a", 12);
+        assertThat(commit("a", 12)).isEqualTo(instant);
+        assertThatThrownBy(() -> commit("b", 9)).hasMessageContainingAll("the limit is 8 files", "hold 12 files");
+        commit("b", 8);
+    }
+
+    @Test
+    void aHugeFolderIsNotListedWhole() {
+        IntStream.range(0, 3000).forEach(i -> store.put(LAKE + "huge/" + i + ".parquet", new byte[1]));
+        assertThatThrownBy(() -> partitions.filesAt(LAKE + "huge/"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE)
+                .hasMessageContaining("over 1000 files");
+    }
+
+    @Test
+    void takeInsThatRunAtOnceShareTheRoom() {
+        FileRoom room = new FileRoom(() -> 8L << 30, List::of);
+        assertThat(room.mostFiles()).isGreaterThan(8 * 240_000);
+        assertThatThrownBy(() -> room.during(1_500_000, () -> room.during(1_500_000, () -> true)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(room.during(1_500_000, () -> room.during(240_000, () -> true)))
+                .isTrue();
+    }
+
+    private long commit(String table, int count) {
+        List<String> files = IntStream.range(0, count)
+                .mapToObj(i -> LAKE + table + "/" + i + ".parquet")
+                .toList();
+        for (String file : files) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);
+            writer.write(new Object[] {1L});
+            writer.finish(file);
+            store.put(file, bytes.toByteArray());
+        }
+        return server.execute(
+                table, partitions.resolve(server.table(table), new Commit("of " + count, List.of(), files, false)));
+    }
+
+    private byte[] handle(byte[] message) {
+        return server.handle(message);
+    }
+}
