@@ -3,7 +3,6 @@ package io.tidemark.client;
 import io.tidemark.client.http.Call;
 import io.tidemark.format.part.TableSpec;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +53,6 @@ final class LastSeen implements Supplier<Map<String, String>> {
         return repeat
                 ? Map.of(Call.SEEN, seen, Call.FIRST_SEEN, first.id() + ":" + first.instant())
                 : Map.of(Call.SEEN, seen);
-    }
-
-    long firstInstant() {
-        return Objects.requireNonNull(first).instant();
     }
 
     /** Whether the call found what it is about, and so got as far as an attempt. */

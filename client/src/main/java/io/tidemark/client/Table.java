@@ -110,10 +110,7 @@ public final class Table {
     public Index createIndex(IndexDefinition definition) {
         Index index = index(definition.name());
         LastSeen seen = new LastSeen(this, IndexSubjects.notDropped(this, definition.name()));
-        Creations.run(
-                "index '" + definition.name() + "'",
-                () -> alter(Call.post(path + "/indexes", definition.json()).tagged(), seen),
-                () -> index.status().planInstant() <= seen.firstInstant());
+        alter(Call.post(path + "/indexes", definition.json()).tagged(), seen);
         return index;
     }
 

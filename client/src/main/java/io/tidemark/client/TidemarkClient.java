@@ -113,7 +113,7 @@ public final class TidemarkClient implements AutoCloseable {
         if (erasure != null) {
             body.put("erase_seconds", erasure.toSeconds());
         }
-        Creations.ofTable(table(name), () -> post("/v1/tables", body));
+        post("/v1/tables", body);
         return table(name);
     }
 
@@ -130,7 +130,7 @@ public final class TidemarkClient implements AutoCloseable {
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
         }
-        Creations.ofTable(table(name), () -> post("/v1/follows", body));
+        post("/v1/follows", body);
         return table(name);
     }
 

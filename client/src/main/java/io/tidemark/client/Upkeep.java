@@ -63,10 +63,7 @@ public final class Upkeep {
     public RepairOutcome repair(List<String> giveUp, boolean trust, boolean digest, List<String> rewritten) {
         ObjectNode body =
                 Json.object().put("trust", trust).put("digest", digest).putPOJO("give_up", giveUp);
-        // Servers of earlier releases refuse the field.
-        if (!rewritten.isEmpty()) {
-            body.putPOJO("rewritten", rewritten);
-        }
+        body.putPOJO("rewritten", rewritten);
         return Json.as(
                 RepairOutcome.class,
                 table.alter(Call.post(path + "/repair", body).asLengthy()));

@@ -13,6 +13,9 @@ public final class FeatureLevel {
     /** It includes all that was stored before there were levels. */
     public static final int FIRST = 1;
 
+    /** That of release 0.4.0. No node runs beside an older one, and a sequencer first raises its table to it. */
+    public static final int LEAST = 3;
+
     /** The highest that this release can read. */
     public static final int NEWEST = 4;
 

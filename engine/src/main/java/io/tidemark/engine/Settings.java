@@ -28,7 +28,6 @@ import java.util.Map;
  * @param spreadPages workers read a batch of a lookup's rows, or of footers, if it takes this many pages
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
- * @param closingWaitMillis has no effect, since no commit waits for a build. Nodes that are started with it still start.
  */
 public record Settings(
         long upkeepMillis,
@@ -49,8 +48,7 @@ public record Settings(
         long boundsFiles,
         long spreadPages,
         long openTables,
-        long idleMillis,
-        long closingWaitMillis) {
+        long idleMillis) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -72,8 +70,7 @@ public record Settings(
             256,
             64,
             8,
-            5000,
-            800);
+            5000);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

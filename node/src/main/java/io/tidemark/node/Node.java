@@ -9,7 +9,6 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.identity.StaleProofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.iceberg.follow.IcebergSources;
@@ -160,14 +159,10 @@ public final class Node implements AutoCloseable {
         });
         CountingStore counted =
                 new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
-        storeWait.until(() -> new ServerDirectory(cluster).sweepTestEntries(scheduler));
+
         Proofs proofs = new Proofs(counted, scheduler);
         stops.push(proofs::close);
-        PeerGate gate = new PeerGate(
-                proofs,
-                transport.keepToNodesOf(proofs, new ServerDirectory(counted), scheduler),
-                scheduler,
-                description -> NodeHeader.parse(description).serverUrl());
+        transport.keepToNodesOf(proofs, scheduler);
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
         ImportPolicy imports = cluster.importPolicy(options.allowed());
@@ -203,13 +198,15 @@ public final class Node implements AutoCloseable {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
             stops.push(spool::close);
             Roster roster = options.levels.roster(scheduler, nodeHeader);
+            Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
+            storeWait.until(heartbeats::join);
             Server server = new Server(context, url, imports, roster);
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
             metrics.watch(server, url);
             metrics.watch(roster);
-            Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, server::serverUrls);
+
             stops.push(heartbeats::close);
             routes.addAll(heartbeats.listeningOn(BoundedReads.among(
                     new ServerApi(context, server, transport, cluster.config(), imports, spool, roster).routes(),
@@ -254,7 +251,7 @@ public final class Node implements AutoCloseable {
             worker.start();
         }
         routes.add(new HealthRoute(cluster.health(), unfitness).route());
-        http.serve(gate.guarding(routes));
+        http.serve(new PeerGate(proofs, scheduler).guarding(routes));
         onceServing.run();
         LOG.info(
                 "{} is ready as {} at {}, on {}",

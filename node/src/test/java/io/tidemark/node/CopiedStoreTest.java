@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Security;
 import io.tidemark.store.FolderStore;
@@ -138,7 +137,7 @@ class CopiedStoreTest {
 
     private HttpTransport transportOn(ObjectStore store) {
         HttpTransport transport = new HttpTransport(Security.NONE);
-        transport.keepToNodesOf(new Proofs(store, scheduler), new ServerDirectory(store), scheduler);
+        transport.keepToNodesOf(new Proofs(store, scheduler), scheduler);
         return transport;
     }
 

@@ -3,7 +3,6 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.store.FolderStore;
-import io.tidemark.timeline.change.KeysMoved;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -226,10 +225,10 @@ class ErasureTest {
 
     @Test
     void besideAFileThatCannotBeRead() throws IOException {
-        Api server = cluster.start("both", "--level-delay-seconds", "1");
+        Api server = cluster.start("both");
         Api table = server.createTable("people", "'key': ['id']", "id long", "name string");
         table.post("/compact", "{}").ok();
-        Api.eventually().until(() -> table.get("").ok().get("feature_level").asInt() >= KeysMoved.FEATURE_LEVEL);
+
         Path file = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n5,b\n");
         table.importFiles(file).ok();
         table.buildIndex("by_name", "name");

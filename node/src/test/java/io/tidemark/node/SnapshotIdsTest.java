@@ -1,29 +1,19 @@
 package io.tidemark.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpServer;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
-import io.tidemark.store.FolderStore;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An id or a token means one snapshot of one table, though instants come again. */
 class SnapshotIdsTest {
@@ -100,70 +90,6 @@ class SnapshotIdsTest {
         List<String> lost = filesAfterDeleting(1, restartAfterCopying(cluster.store(), backup));
         List<String> next = filesAfterDeleting(2, restartAfterCopying(backup, cluster.store()));
         assertThat(next).doesNotContainAnyElementsOf(lost);
-    }
-
-    @Test
-    void idsThatAnOlderReleaseShowsStayWhenTheLevelRises() {
-        Api server = cluster.start("both", "--feature-level", "2");
-        writeAndCompact(server.createTable("t", "", "n int"));
-        List<Long> known = idsAt(server);
-        assertThat(snapshotsAt(server).getLast().get("sequence-number").asLong())
-                .as("the instant, which is all that 0.3.0 can call a compaction")
-                .isEqualTo(known.getLast());
-        cluster.stopAll();
-
-        server = cluster.start("both", "--level-delay-seconds", "1");
-        Api table = server.table("t");
-        Api.eventually().until(() -> table.get("").ok().get("feature_level").asInt() >= 3);
-        writeAndCompact(table);
-
-        List<Long> ids = idsAt(server);
-        assertThat(ids).startsWith(known.toArray(Long[]::new));
-        assertThat(ids.getLast()).isGreaterThan(table.get("").instant());
-        assertThat(load(server).text()).doesNotContain("tidemark.derived");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anOlderServerThatHasNotCalledYetHoldsIdsBackWhileItRuns(boolean running) throws IOException {
-        cluster.start("both");
-        cluster.stopAll();
-        try (FolderStore store = new FolderStore(cluster.store())) {
-            HttpServer older = olderServerOn(store);
-            try {
-                new ServerDirectory(store)
-                        .add("http://127.0.0.1:" + older.getAddress().getPort());
-                if (!running) {
-                    older.stop(0);
-                }
-                Api server = cluster.start("both");
-                writeAndCompact(server.createTable("t", "", "n int"));
-
-                long instant =
-                        snapshotsAt(server).getLast().get("sequence-number").asLong();
-                assertThat(idsAt(server).getLast() == instant).isEqualTo(running);
-            } finally {
-                older.stop(0);
-            }
-        }
-    }
-
-    /** It knows no introductions, and lists its directory. */
-    private static HttpServer olderServerOn(FolderStore store) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/v1/nodes", exchange -> {
-            try (exchange) {
-                exchange.sendResponseHeaders(200, 0);
-                exchange.getResponseBody()
-                        .write(store.list("nodes/", 100).stream()
-                                .map(entry ->
-                                        HexFormat.of().parseHex(entry.location().substring("nodes/".length())))
-                                .map(url -> "{\"url\": \"" + new String(url, UTF_8) + "\"}")
-                                .collect(Collectors.joining(",", "[", "]"))
-                                .getBytes(UTF_8));
-            }
-        });
-        server.start();
-        return server;
     }
 
     private Api restartAfterCopying(Path from, Path to) {

@@ -9,7 +9,6 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -50,7 +49,7 @@ public final class Crowd implements AutoCloseable {
         for (int i = 0; i < size; i++) {
             // Not shared: thousands of threads would queue for the lock of one connection pool.
             HttpTransport http = new HttpTransport(security);
-            http.keepToNodesOf(proofs, new ServerDirectory(store), scheduler);
+            http.keepToNodesOf(proofs, scheduler);
             AtomicBoolean dead = new AtomicBoolean();
             Transport transport = (url, message, timeout) -> {
                 if (dead.get()) {

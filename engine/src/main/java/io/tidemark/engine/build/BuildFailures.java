@@ -119,8 +119,7 @@ final class BuildFailures {
             }
             List<DataFile> files =
                     state.retainedFiles(piece.fromId(), piece.toId()).toList();
-            if (state.header().level() < PieceReplaced.FEATURE_LEVEL
-                    || piece.partial()
+            if (piece.partial()
                     || (files.size() == 1 && piece.run().shards().size() > 1)
                     || files.size() != piece.run().fileIds().length) {
                 SoundPieces.keep(term, index.id(), current, other -> other.fromId() != piece.fromId());

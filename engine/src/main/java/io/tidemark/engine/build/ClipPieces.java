@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  *
  * @param keepers the URL of a worker for each piece, by its location, where one is known
  * @param ranges the numbers of those that are wanted
- * @param ownMagic every worker can read that magic word. Otherwise it is "TMCL", which also marks a store's claim.
+ * @param ownMagic a worker of release 0.4.0 writes "TMCL" without it, which also marks a store's claim
  */
 public record ClipPieces(
         Layout layout,
@@ -39,9 +39,8 @@ public record ClipPieces(
         List<Cut> cuts,
         List<Integer> ranges,
         Output output,
-        @Since(ClipPieces.LEVEL_OF_OWN_MAGIC) boolean ownMagic)
+        @Since(2) boolean ownMagic)
         implements WritingTask<ClipPieces.Written> {
-    static final int LEVEL_OF_OWN_MAGIC = 2;
 
     private static final Envelope ENVELOPE = new Envelope("TMCG", 1);
     private static final Envelope OLD_ENVELOPE = new Envelope("TMCL", 1);
@@ -82,9 +81,8 @@ public record ClipPieces(
             for (int place = 0; place < ranges.size(); place++) {
                 node.scheduler().giveWay();
                 int range = ranges.get(place);
-                byte[] sealed = (ownMagic ? ENVELOPE : OLD_ENVELOPE)
-                        .seal(Smile.write(
-                                forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
+                byte[] sealed = ENVELOPE.seal(
+                        Smile.write(forRange(clipper.clip(MergePlan.from(cuts, range), MergePlan.to(cuts, range)))));
                 upload.write(sealed, 0, sealed.length);
                 end += sealed.length;
                 written.ends()[place] = end;

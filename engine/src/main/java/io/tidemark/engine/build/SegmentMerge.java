@@ -64,9 +64,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
         long rows = IndexTasks.coveredRows(pieces);
         PieceHolders keepers = new PieceHolders(segment, term.board().workerUrls());
         boolean large = Sizes.isLarge(rows, term.settings());
-        MergeReceipts receipts = large && term.state().header().level() >= MergeReceipts.FEATURE_LEVEL
-                ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(segment))
-                : null;
+        MergeReceipts receipts = large ? new MergeReceipts(term.node(), job, MergeReceipts.nameOf(segment)) : null;
         Map<Integer, CompletableFuture<List<Shard>>> merged = new TreeMap<>();
         List<CompletableFuture<Void>> recorded = new ArrayList<>();
         for (int range : wanted) {
@@ -128,13 +126,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                 Groups.packed(sources, source -> source.address().directoryLength() / bytesPerTask).stream()
                         .map(some -> job.run(
                                 new ClipPieces(
-                                        index.layout(),
-                                        some,
-                                        keepers.of(some),
-                                        cuts,
-                                        wanted,
-                                        job.output(),
-                                        job.snapshot().header().level() >= ClipPieces.LEVEL_OF_OWN_MAGIC),
+                                        index.layout(), some, keepers.of(some), cuts, wanted, job.output(), true),
                                 clipping))
                         .toList();
         term.board().seal(clipping);

@@ -30,9 +30,8 @@ record HeldKeys(Term term) {
     /** Readers load the tail again after a move, so by itself it comes only twice in a period of erasure. */
     void move(Effort effort) {
         TableState state = term.state();
-        if (state.tail().log().behind().isEmpty()
-                || state.header().level() < KeysMoved.FEATURE_LEVEL
-                || (effort != Effort.PURGE && movedLately(state))) {
+        if (state.tail().log().behind().isEmpty() || (effort != Effort.PURGE && movedLately(state))) {
+
             return;
         }
         List<Long> held = state

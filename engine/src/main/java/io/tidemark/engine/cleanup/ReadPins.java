@@ -1,6 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
@@ -28,9 +27,7 @@ public final class ReadPins {
     }
 
     public long take() {
-        boolean mayOutlastTerm = term.state().header().level() >= FeatureLevel.neededBy(Pin.Kind.LEASED);
-        long pin = term.record(new PinTaken(mayOutlastTerm ? Pin.Kind.LEASED : Pin.Kind.READ))
-                .instant();
+        long pin = term.record(new PinTaken(Pin.Kind.LEASED)).instant();
         watch(pin);
         return pin;
     }

@@ -35,7 +35,7 @@ public final class CommitCopies {
     /**
      * Empty if the copy may be older than a rejection. Those of other terms are not known here.
      *
-     * @param awaited null from a server of release 0.3.0 or earlier, which cannot say
+     * @param awaited null if the sender makes no claim
      */
     public synchronized Optional<Copy> enter(String requestId, @Nullable Awaited awaited) {
         if (awaited != null

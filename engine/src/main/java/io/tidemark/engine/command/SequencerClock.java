@@ -2,7 +2,6 @@ package io.tidemark.engine.command;
 
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.TableAltered;
-import java.util.OptionalLong;
 
 /** Asks a table's sequencer whether a time has passed. If so, it sees to it that no later event gets that time. */
 public final class SequencerClock {
@@ -11,7 +10,7 @@ public final class SequencerClock {
 
     private SequencerClock() {}
 
-    /** Unlike a command of its own, sequencers of 0.3.0 know it: they too wait for their writes in flight, but reply with an instant. */
+    /** Release 0.4.0 asks and answers in this form. */
     public static Command question(long millis) {
         return new FollowCommand.ExplainLostFile(PREFIX + millis);
     }
@@ -33,8 +32,7 @@ public final class SequencerClock {
         return -now;
     }
 
-    /** Empty if the sequencer is of 0.3.0. */
-    public static OptionalLong millisIn(long reply) {
-        return reply < 0 ? OptionalLong.of(-reply) : OptionalLong.empty();
+    public static long millisIn(long reply) {
+        return -reply;
     }
 }

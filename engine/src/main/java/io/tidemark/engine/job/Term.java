@@ -14,7 +14,6 @@ import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 
 /** One server's term as a table's sequencer: what its jobs work with. */
 public record Term(
@@ -22,24 +21,15 @@ public record Term(
         Sequencer sequencer,
         TaskBoard board,
         Lifetime lifetime,
-        IntSupplier lowestLevelHeard,
+
         LostFiles lostFiles,
         Backfills backfills,
         ReadFaults readFaults) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
-    public Term(
-            NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, IntSupplier lowestLevelHeard) {
-        this(
-                node,
-                sequencer,
-                board,
-                lifetime,
-                lowestLevelHeard,
-                new LostFiles(),
-                new Backfills(),
-                new ReadFaults(node));
+    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
+        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node));
     }
 
     public TableState state() {

@@ -40,10 +40,7 @@ record PageToken(
     private static final int BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     static PageToken first(TableState state, long instant, int query, boolean inIndexOrder) {
-        // Release 0.3.0 passes over bytes at a token's end, except where it takes them for a key.
-        long history = inIndexOrder && !SnapshotIds.areDerived(state.header())
-                ? ANY_HISTORY
-                : SnapshotIds.fingerprintAt(state, instant);
+        long history = SnapshotIds.fingerprintAt(state, instant);
         return new PageToken(instant, history, Address.BEFORE_ALL, query, inIndexOrder ? new byte[0] : null, false);
     }
 

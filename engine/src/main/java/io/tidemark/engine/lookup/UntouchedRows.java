@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class UntouchedRows {
     private static final Logger LOG = LoggerFactory.getLogger(UntouchedRows.class);
-    private static final int FEATURE_LEVEL = 2;
 
     /** Fetching a row's key from a file of its own costs about as much as this many probes of a worker's disk. */
     private static final int PROBES_PER_FETCH = 128;
@@ -78,7 +77,7 @@ final class UntouchedRows {
         TableState state = view.state();
         DeleteLog log = state.tail().log();
         Collection<TailCommit> commits = state.tail().between(log.through(), view.instant());
-        List<ProbedRun> runs = state.header().level() < FEATURE_LEVEL ? List.of() : choose(state, candidates);
+        List<ProbedRun> runs = choose(state, candidates);
         if (runs.isEmpty()
                 || runs.stream()
                         .anyMatch(run -> run.unprobedKeys(commits) > (long) PROBES_PER_FETCH * candidates.length)) {

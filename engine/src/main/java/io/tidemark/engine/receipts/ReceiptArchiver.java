@@ -42,9 +42,7 @@ public record ReceiptArchiver(Term term, int batch) {
     /** @param patience how long its records may wait to share a batch */
     public void archiveIfDue(Duration patience) {
         TableState state = term.state();
-        if (state.header().level() < ReceiptRun.FEATURE_LEVEL) {
-            return;
-        }
+
         List<ReceiptKey> old = state.ledger().oldReceipts();
         if (old.size() < batch) {
             return;

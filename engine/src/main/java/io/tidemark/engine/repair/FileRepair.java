@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings a table's record of its data files in line with what the store now holds. */
 public record FileRepair(Term term) {
-    /** Earlier servers may read a successor that is behind without the keys that it has missed. */
-    private static final int LEVEL_OF_LAGGING_SUCCESSORS = 3;
 
     private static final String ADVICE =
             "Restore each such file and repair again, or give it up with `--give-up FILE`.";
@@ -121,10 +119,7 @@ public record FileRepair(Term term) {
         for (Examiner.Finding finding : left) {
             if (unproven(finding)
                     && state.file(finding.file().id()) instanceof DataFile file
-                    && FilesWithdrawn.canSucceed(state, file)
-                    && (file.removed()
-                            || file.foldedThrough() >= state.tail().log().floor()
-                            || term.lowestLevelHeard().getAsInt() >= LEVEL_OF_LAGGING_SUCCESSORS)) {
+                    && FilesWithdrawn.canSucceed(state, file)) {
                 successors.put(file.id(), finding.examined().found());
             }
         }

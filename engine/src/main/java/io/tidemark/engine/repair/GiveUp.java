@@ -37,9 +37,6 @@ public record GiveUp(Term term, boolean vouched) {
     private static final String ONLY_THE_SERVER_FAILS =
             "a worker can read it, though the server cannot. Check the server's permissions and mounts.";
 
-    /** Earlier workers remember for good where a key's dead rows lie, and settle no later delete there. */
-    private static final int LEVEL_OF_REVIVALS = 3;
-
     /** It refuses all if one of them can be read, or may be again soon. */
     public void of(List<String> names) {
         TableState state = term.confirmedState();
@@ -52,11 +49,7 @@ public record GiveUp(Term term, boolean vouched) {
                         Stream.concat(
                                 ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
         ofDeletes.keySet().retainAll(locations);
-        if (!ofDeletes.isEmpty() && term.lowestLevelHeard().getAsInt() < LEVEL_OF_REVIVALS) {
-            throw refusal(
-                    String.join(", ", ofDeletes.keySet()),
-                    "a node of an earlier release is running, or was a short while ago, and could miss later deletes of the rows that come back. Upgrade every node first.");
-        }
+
         List<DataFile> files = state.retainedFiles()
                 .filter(file -> locations.contains(file.source().location()))
                 .toList();

@@ -1,7 +1,6 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,21 +44,6 @@ public record LivenessRepair(Term term) {
         return damaged.stream()
                 .filter(damage -> left.contains(damage.location()))
                 .toList();
-    }
-
-    /** For a server whose sequencer may be of release 0.3.0 or earlier. Such a one repairs only data files, and reports no more. */
-    public static void requireNoneOverlooked(NodeContext node, Supplier<TableState> fresh) {
-        List<DamagedObjectException> damaged = new LivenessObjects(fresh.get()).damaged(node, new ReadFaults(node));
-        Set<String> needed = new LivenessObjects(fresh.get()).reads().keySet();
-        List<String> problems = damaged.stream()
-                .filter(damage -> needed.contains(damage.location()))
-                .map(DamagedObjectException::getMessage)
-                .toList();
-        if (!problems.isEmpty()) {
-            throw UnreadableFiles.report(
-                    problems,
-                    "Each such object tells which rows are dead. Restore it, or upgrade every node and repair again.");
-        }
     }
 
     public static void requireNone(List<DamagedObjectException> left) {

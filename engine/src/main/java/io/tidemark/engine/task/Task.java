@@ -8,7 +8,6 @@ import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.IndexRows;
 import io.tidemark.engine.build.MergeClippings;
 import io.tidemark.engine.build.MergeRange;
-import io.tidemark.engine.cleanup.DeleteObjects;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.commit.ReadFooters;
 import io.tidemark.engine.compaction.CarryDeletes;
@@ -59,8 +58,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(FetchRows.class),
     @JsonSubTypes.Type(ListKeptRanges.class),
     @JsonSubTypes.Type(ProbeHashes.class),
-    @JsonSubTypes.Type(ReadBounds.class),
-    @JsonSubTypes.Type(DeleteObjects.class)
+    @JsonSubTypes.Type(ReadBounds.class)
 })
 public interface Task<R> {
     R run(NodeContext node);

@@ -10,7 +10,6 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -194,12 +193,7 @@ class InterruptedBuildTest {
     }
 
     private Server startServer(String url) {
-        Server server = new Server(node(), url, new ImportPolicy(List.of(), List.of()), new Membership() {
-            @Override
-            public int agreedLevel() {
-                return FeatureLevel.NEWEST;
-            }
-        });
+        Server server = new Server(node(), url, new ImportPolicy(List.of(), List.of()));
         reachable.put(url, server);
         server.start();
         return server;

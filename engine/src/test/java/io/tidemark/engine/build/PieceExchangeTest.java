@@ -136,9 +136,8 @@ class PieceExchangeTest {
                         .containsExactly(0));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory(boolean ownMagic) {
+    @Test
+    void aMergeOfClippingsAsksAKeeperOnceForAllItsPiecesAndReadsNoDirectory() {
         List<Run> pieces = new ArrayList<>();
         Map<String, String> keepers = new HashMap<>();
         for (int i = 0; i < 5; i++) {
@@ -150,7 +149,7 @@ class PieceExchangeTest {
         }
         List<Cut> cuts = MergePlan.cuts(Layout.HASH, pieces, 10);
         ClipPieces.Written clipped = new ClipPieces(
-                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT, ownMagic)
+                        Layout.HASH, MergePlan.sources(pieces), keepers, cuts, List.of(2, 7), OUTPUT, true)
                 .run(keeper);
         NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 

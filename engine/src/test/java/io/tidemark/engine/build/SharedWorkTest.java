@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -59,15 +57,8 @@ class SharedWorkTest {
     private final ObjectStore store = new MemoryStore();
     private final AtomicInteger inspectedByServer = new AtomicInteger();
     private final AtomicInteger readsOfData = new AtomicInteger();
-    private final AtomicInteger lowestLevel = new AtomicInteger(FeatureLevel.NEWEST);
     private final NodeContext serverNode = node(slowerThanTheWorker(), (_, message, _) -> message);
-    private final Server server =
-            new Server(serverNode, "server", new ImportPolicy(List.of(), List.of()), new Membership() {
-                @Override
-                public int lowestLevelHeard() {
-                    return lowestLevel.get();
-                }
-            });
+    private final Server server = new Server(serverNode, "server", new ImportPolicy(List.of(), List.of()));
     private final Worker worker =
             new Worker(node(countingReads(), (_, message, _) -> server.handle(message)), "worker", SLOTS);
 
@@ -112,13 +103,6 @@ class SharedWorkTest {
     void theFilesOfALargeImportAreInspectedByTheWorkerUnderTheirOwnBindings() {
         inspect400Files();
         assertThat(inspectedByServer.get()).isLessThan(200);
-    }
-
-    @Test
-    void theServerInspectsEveryFileItselfBesideANodeThatChecksLess() {
-        lowestLevel.set(2);
-        inspect400Files();
-        assertThat(inspectedByServer.get()).isEqualTo(400);
     }
 
     private void inspect400Files() {

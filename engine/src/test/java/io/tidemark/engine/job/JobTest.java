@@ -8,7 +8,7 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
-import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
@@ -39,7 +39,7 @@ class JobTest {
             Command failing = leader -> {
                 try (Job job = Job.pinned(leader.term(), Pin.Kind.INDEX, Duration.ZERO)) {
                     job.vital(CompletableFuture.failedFuture(cause));
-                    return job.await(job.run(new DeleteObjects(List.of()), new TaskGroup(Lane.UPKEEP)));
+                    return job.await(job.run(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.UPKEEP))).listed();
                 }
             };
             assertThatThrownBy(() -> server.execute(table, failing)).isSameAs(cause);

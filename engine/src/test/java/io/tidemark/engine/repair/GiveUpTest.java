@@ -1,23 +1,18 @@
 package io.tidemark.engine.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Command;
-import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.lookup.Recovery;
 import io.tidemark.format.part.PartKind;
@@ -34,7 +29,6 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.Retention;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,14 +47,8 @@ class GiveUpTest {
             }
         }
     };
-    private final AtomicInteger lowestLevel = new AtomicInteger(2);
-    private final Server server = new Server(
-            node((_, message, _) -> message), "server", new ImportPolicy(List.of(), List.of()), new Membership() {
-                @Override
-                public int lowestLevelHeard() {
-                    return lowestLevel.get();
-                }
-            });
+    private final Server server =
+            new Server(node((_, message, _) -> message), "server", new ImportPolicy(List.of(), List.of()));
     private final Worker worker = new Worker(node((_, message, _) -> server.handle(message)), "worker", 1);
 
     @AfterEach
@@ -68,31 +56,6 @@ class GiveUpTest {
         worker.close();
         server.close();
         scheduler.close();
-    }
-
-    @Test
-    void noDeletesAreGivenUpBesideAnOlderNode() {
-        String keys = commitOne(PartKind.DELETES, ".part");
-        store.delete(List.of(keys));
-        worker.start();
-        Repair giveUp = new Repair(List.of(keys), false, false);
-
-        assertThatThrownBy(() -> server.execute("t", giveUp)).hasMessageContaining("earlier release");
-
-        lowestLevel.set(FeatureLevel.NEWEST);
-        assertThatCode(() -> server.execute("t", giveUp)).doesNotThrowAnyException();
-    }
-
-    @Test
-    void aServerFindsTheLostDeletesThatAnOlderSequencerOverlooks() {
-        String keys = commitOne(PartKind.DELETES, ".part");
-        Runnable check =
-                () -> LivenessRepair.requireNoneOverlooked(node((_, message, _) -> message), () -> server.table("t"));
-        check.run();
-
-        store.delete(List.of(keys));
-
-        assertThatThrownBy(check::run).hasMessageContainingAll(keys, "upgrade");
     }
 
     @Test

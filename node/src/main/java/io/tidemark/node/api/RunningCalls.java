@@ -27,7 +27,6 @@ final class RunningCalls {
     private static final String HEADER = "Tidemark-Call";
 
     private static final String PEER_PATH = "/internal/v1/calls";
-    private static final int FIRST_LEVEL_THAT_ANSWERS = 3;
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration LATELY = Duration.ofMinutes(1);
 
@@ -87,8 +86,7 @@ final class RunningCalls {
         try {
             return Optional.of(decode(transport.call(peer.serverUrl(), PEER_PATH, encode(ids), PEER_TIMEOUT)));
         } catch (TidemarkException noAnswer) {
-            // An older server may well be working on them.
-            return peer.level() < FIRST_LEVEL_THAT_ANSWERS ? Optional.of(ids) : Optional.empty();
+            return Optional.empty();
         }
     }
 

@@ -23,7 +23,7 @@ public final class Spool implements AutoCloseable {
 
     private final Path folder;
 
-    /** Removes what a crash of an earlier release left behind, which may hold personal data. */
+    /** Removes what a crash left behind. */
     public Spool(Optional<Path> nodeDir) {
         try {
             folder = nodeDir.isPresent()

@@ -64,15 +64,12 @@ final class TimeTravel {
         TableSource source = server.reader(first).source();
         Duration patience = LONGEST_WAIT;
         while (true) {
-            TableState asked = source.fresh();
+
             long ownMillis = scheduler.nowMillis();
-            OptionalLong told = SequencerClock.millisIn(server.execute(asked, SequencerClock.question(millis)));
+            long now = SequencerClock.millisIn(server.execute(first, SequencerClock.question(millis)));
             TableState table = source.fresh();
             Event last = lastEventOf(table);
-            // A sequencer of 0.3.0 tells no time, but is past its own stamp on an event that was there before it was
-            // asked.
-            Event known = lastEventOf(asked);
-            long now = told.orElse(Math.max(ownMillis, known.timeMillis() - known.behindMillis() + 1));
+
             if (millis < now || PassedTime.includes(table, millis)) {
                 return table;
             }

@@ -10,7 +10,6 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
-import io.tidemark.engine.repair.LivenessRepair;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
@@ -31,7 +30,6 @@ import java.util.stream.Stream;
 record UpkeepRoutes(NodeContext context, Server server) {
     private static final long DEFAULT_LISTED = 1000;
     private static final long MOST_LISTED = 500_000;
-    private static final int LEVEL_OF_FULL_REPAIRS = 3;
 
     List<Route> routes() {
         return List.of(
@@ -77,9 +75,7 @@ record UpkeepRoutes(NodeContext context, Server server) {
                         .orElse(null)));
         TableState before = target.table();
         TableState after = state(exchange);
-        if (after.header().level() < LEVEL_OF_FULL_REPAIRS && !server.sequences(after.name())) {
-            LivenessRepair.requireNoneOverlooked(context, () -> state(exchange));
-        }
+
         if (after.following() == null) {
             mendDeleteFiles(after.name());
         }

@@ -6,12 +6,10 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.cluster.identity.Acquaintances;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.node.access.Tokens;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +32,7 @@ import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.io.HttpClientResponseHandler;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.io.CloseMode;
@@ -54,16 +53,14 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     /** Every server answers here, and does nothing else. */
     public static final String GREETING_PATH = "/internal/v1/greeting";
 
-    /** Marks a caller that can introduce itself, and took this node for an older one. */
-    static final String INTRODUCES_HEADER = "Tidemark-Introduces";
-
-    /** A query parameter, which an older node that has taken over the address refuses before it acts. */
+    /** A query parameter. */
     static final String PASS = "pass";
 
     static final String PATH = "/internal/v1/call";
     static final String INTRODUCTION_PATH = "/internal/v1/introduction";
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
+    private static final Duration ROLL_CALL = Duration.ofSeconds(1);
     private static final String WORKER_PATH = "/internal/v1/piece";
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
@@ -98,10 +95,8 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     }
 
     /** From now on, only the nodes of the store of these proofs get any message. */
-    public Acquaintances keepToNodesOf(Proofs proofs, ServerDirectory directory, Scheduler scheduler) {
-        Acquaintances known = new Acquaintances(proofs, directory, this, scheduler);
-        acquaintances = known;
-        return known;
+    public void keepToNodesOf(Proofs proofs, Scheduler scheduler) {
+        acquaintances = new Acquaintances(proofs, this, scheduler);
     }
 
     /** The receiving end. */
@@ -128,30 +123,33 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return acquaintances instanceof Acquaintances known
-                ? known.callWorker(url, timeout, withPass(url, WORKER_PATH, message))
-                : send(url, post(url + WORKER_PATH, message), timeout);
+        return call(url, WORKER_PATH, message, timeout);
     }
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {
         return acquaintances instanceof Acquaintances known
-                ? known.callServer(url, timeout, withPass(url, path, message))
+                ? known.call(url, timeout, withPass(url, path, message))
                 : send(url, post(url + path, message), timeout);
     }
 
     @Override
-    public Optional<byte[]> introduce(String url, byte[] message, Duration timeout) {
-        return send(url, post(url + INTRODUCTION_PATH, message), timeout, Set.of(HttpStatus.SC_NOT_FOUND));
+    public byte[] introduce(String url, byte[] message, Duration timeout) {
+        return send(url, post(url + INTRODUCTION_PATH, message), timeout);
     }
 
-    @Override
-    public List<String> directoryOf(String url, Duration timeout) {
-        return Json.parse(send(url, new HttpGet(url + "/v1/nodes"), timeout)).findValuesAsText("url");
-    }
-
-    /** Whether a server of release 0.3.0 or earlier answers there, and uses this node's store. */
-    public boolean isOlderServer(String url) {
-        return acquaintances instanceof Acquaintances known && known.isOlderServer(url);
+    /** Throws if a server that is too old to run beside this one answers there. Later ones refuse a call with no pass. */
+    public void requireNoOlderServer(String url) {
+        HttpPost greeting = new HttpPost(url + GREETING_PATH);
+        greeting.setHeader(Protocol.HEADER, Protocol.VERSION);
+        Optional<String> level;
+        try {
+            level = exchange(url, greeting, ROLL_CALL, HttpTransport::levelOf);
+        } catch (TidemarkException away) {
+            return;
+        }
+        if (level.isPresent()) {
+            Protocol.check(level, url, ErrorCode.REFUSED);
+        }
     }
 
     /** False for a server of another store. */
@@ -174,14 +172,8 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     }
 
     private Acquaintances.Call withPass(String url, String path, byte[] message) {
-        return (pass, timeout) -> {
-            HttpPost request =
-                    post(url + path + pass.map(word -> "?" + PASS + "=" + word).orElse(""), message);
-            if (pass.isEmpty()) {
-                request.setHeader(INTRODUCES_HEADER, "true");
-            }
-            return send(url, request, timeout, Set.of(HttpStatus.SC_CONFLICT, HttpStatus.SC_BAD_REQUEST));
-        };
+        return (pass, timeout) ->
+                send(url, post(url + path + "?" + PASS + "=" + pass, message), timeout, Set.of(HttpStatus.SC_CONFLICT));
     }
 
     private HttpPost post(String uri, byte[] message) {
@@ -198,16 +190,22 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     /** Empty if the reply's status is one of the refusals. */
     private Optional<byte[]> send(String url, HttpUriRequestBase request, Duration timeout, Set<Integer> refusals) {
+        return exchange(
+                url,
+                request,
+                timeout,
+                reply ->
+                        refusals.contains(reply.getCode()) ? Optional.empty() : Optional.of(body(url, request, reply)));
+    }
+
+    private <T> T exchange(
+            String url, HttpUriRequestBase request, Duration timeout, HttpClientResponseHandler<T> handler) {
         tokens.map(Tokens::own)
                 .ifPresent(secret -> request.setHeader(HttpHeaders.AUTHORIZATION, Guard.authorization(secret)));
         try {
             Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
             try {
-                return client.execute(
-                        request,
-                        reply -> refusals.contains(reply.getCode())
-                                ? Optional.empty()
-                                : Optional.of(body(url, request, reply)));
+                return client.execute(request, handler);
             } finally {
                 deadline.cancel(false);
             }
@@ -224,10 +222,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         byte[] body = reply.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(reply.getEntity());
         if (reply.getCode() == HttpStatus.SC_OK) {
             if (request.containsHeader(Protocol.HEADER)) {
-                Protocol.check(
-                        Optional.ofNullable(reply.getFirstHeader(Protocol.HEADER))
-                                .map(Header::getValue),
-                        url);
+                Protocol.check(levelOf(reply), url);
             }
             return body;
         }
@@ -235,6 +230,10 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
             warnOnce(url, "it refuses this node's token");
         }
         throw unavailable(url, new String(body, StandardCharsets.UTF_8));
+    }
+
+    private static Optional<String> levelOf(ClassicHttpResponse reply) {
+        return Optional.ofNullable(reply.getFirstHeader(Protocol.HEADER)).map(Header::getValue);
     }
 
     /** Callers retry quietly, which would hide a mistake that no retry mends. */

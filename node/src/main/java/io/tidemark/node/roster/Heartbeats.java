@@ -3,13 +3,13 @@ package io.tidemark.node.roster;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Fills a server's roster from the calls that it takes, and keeps it on the other servers' rosters. */
@@ -20,15 +20,17 @@ public final class Heartbeats implements AutoCloseable {
     private final Roster roster;
     private final HttpTransport transport;
     private final Scheduler scheduler;
-    private final Supplier<List<String>> directory;
+    private final ServerDirectory directory;
+    private final StoreLevel storeLevel;
     private final Lifetime lifetime;
     private volatile List<String> listed = List.of();
 
-    public Heartbeats(Roster roster, HttpTransport transport, Scheduler scheduler, Supplier<List<String>> directory) {
+    public Heartbeats(Roster roster, HttpTransport transport, Scheduler scheduler, ObjectStore store) {
         this.roster = roster;
         this.transport = transport;
         this.scheduler = scheduler;
-        this.directory = directory;
+        this.directory = new ServerDirectory(store);
+        this.storeLevel = new StoreLevel(store);
         this.lifetime = new Lifetime(scheduler);
     }
 
@@ -41,11 +43,21 @@ public final class Heartbeats implements AutoCloseable {
                 .toList();
     }
 
-    public void start() {
-        scheduler.start(() -> {
-            lifetime.attempt("Looking for older servers", () -> roster.foundAtStart(anOlderServerAnswers()));
-            roster.foundAtStart(false);
+    /** Call it before the server enters the directory or touches a table, whose level it would raise under older servers. */
+    public void join() {
+        List<String> others = directory.urls();
+        scheduler.map(others, Math.max(1, others.size()), url -> {
+            transport.requireNoOlderServer(url);
+            return url;
         });
+        if (others.isEmpty()) {
+            storeLevel.beginIfNew(roster.ownLevel());
+        }
+        roster.startAt(storeLevel.read());
+    }
+
+    public void start() {
+        lifetime.repeat("Noting the feature level", INTERVAL, () -> storeLevel.raise(roster.agreedLevel()));
         lifetime.repeat("Finding servers", DIRECTORY_INTERVAL, this::findServers);
         lifetime.repeat("Greeting servers", INTERVAL, () -> {
             roster.review();
@@ -67,15 +79,8 @@ public final class Heartbeats implements AutoCloseable {
         });
     }
 
-    private boolean anOlderServerAnswers() {
-        List<CompletableFuture<Boolean>> answers = directory.get().stream()
-                .map(url -> scheduler.fork(() -> transport.isOlderServer(url)))
-                .toList();
-        return answers.stream().anyMatch(scheduler::await);
-    }
-
     private void findServers() {
-        listed = directory.get();
+        listed = directory.urls();
         greet();
     }
 

@@ -31,9 +31,9 @@ public final class LevelOptions {
 
     public NodeHeader nodeHeader(Scheduler scheduler, String name, String serverUrl) {
         int level = Objects.requireNonNullElse(held, readable);
-        if (level < FeatureLevel.FIRST || level > readable) {
+        if (level < FeatureLevel.LEAST || level > readable) {
             throw ErrorCode.INVALID.error("Invalid feature level " + level + ": this release has levels "
-                    + FeatureLevel.FIRST + " to " + readable);
+                    + FeatureLevel.LEAST + " to " + readable + ". Leave --feature-level out, or give one of those.");
         }
         return new NodeHeader(scheduler.uniqueName().substring(0, 8), level, NodeHeader.ownRelease(), name, serverUrl);
     }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -17,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Roster implements Membership {
     private static final Duration SILENCE = Duration.ofSeconds(4);
     private static final Duration GONE_REMEMBERED_FOR = Duration.ofDays(1);
-    private static final Duration LONGEST_ROLL_CALL = Duration.ofSeconds(5);
     private static final int MOST_GONE = 1000;
 
     /** One life of a node. The times are this server's. */
@@ -28,10 +26,10 @@ public final class Roster implements Membership {
     private final int readableLevel;
     private final Duration levelDelay;
     private final Map<String, Member> byHeader = new ConcurrentHashMap<>();
-    private final CompletableFuture<Boolean> olderServerAtStart = new CompletableFuture<>();
     private long listeningSinceNanos;
     private volatile long reviewedNanos;
-    private volatile int agreedLevel = FeatureLevel.FIRST;
+    private int storeLevel = FeatureLevel.LEAST;
+    private volatile int agreedLevel = FeatureLevel.LEAST;
     private volatile List<String> liveServers = List.of();
 
     /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
@@ -52,7 +50,7 @@ public final class Roster implements Membership {
         byHeader.put(
                 header, new Member(nodeHeader, known == null ? now : known.firstHeardMillis(), now, clock.nanoTime()));
         boolean newServer = known == null && nodeHeader.serves();
-        if (newServer || nodeHeader.level() < agreedLevel) {
+        if (newServer || levelOf(nodeHeader) < agreedLevel) {
             review();
         }
         return newServer;
@@ -76,27 +74,30 @@ public final class Roster implements Membership {
                 .filter(NodeHeader::serves)
                 .map(NodeHeader::serverUrl)
                 .toList();
-        agreedLevel =
-                clock.since(listeningSinceNanos).compareTo(levelDelay) < 0 ? FeatureLevel.FIRST : lowestLevelHeard();
+        boolean listened = clock.since(listeningSinceNanos).compareTo(levelDelay) >= 0;
+        agreedLevel = listened ? lowestLevelHeard() : Math.min(storeLevel, lowestLevelHeard());
     }
 
-    @Override
-    public int lowestLevelHeard() {
+    private int lowestLevelHeard() {
         return byHeader.values().stream()
                 .filter(member -> isPresent(member) || silence(member).compareTo(levelDelay) < 0)
-                .mapToInt(member -> member.nodeHeader().level())
+                .mapToInt(member -> levelOf(member.nodeHeader()))
                 .reduce(own.level(), Math::min);
     }
 
-    /** The first answer stands. */
-    void foundAtStart(boolean olderServer) {
-        olderServerAtStart.complete(olderServer);
+    /** A node of release 0.4.0 may ask for less, but can read as much. */
+    private static int levelOf(NodeHeader node) {
+        return Math.max(FeatureLevel.LEAST, node.level());
     }
 
-    @Override
-    public boolean startedBesideOlderServer() {
-        // A server that takes so long to answer may be an older one.
-        return !clock.awaitDone(olderServerAtStart, LONGEST_ROLL_CALL) || olderServerAtStart.resultNow();
+    /** Takes a level that the store's nodes have agreed on before. */
+    synchronized void startAt(int level) {
+        storeLevel = level;
+        review();
+    }
+
+    int ownLevel() {
+        return own.level();
     }
 
     public List<Member> present() {

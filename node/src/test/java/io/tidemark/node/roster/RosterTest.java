@@ -11,26 +11,35 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 1, "0.2.0", "wörker, one", "");
-    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 2, "0.3.0", "other", "http://other");
+    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 3, "0.4.0", "wörker, one", "");
+    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 4, "0.5.0", "other", "http://other");
 
     private long seconds;
     private final Roster roster =
-            new Roster(new Clock(), new NodeHeader("c", 2, "0.3.0", "own", "http://own"), 2, Duration.ofSeconds(60));
+            new Roster(new Clock(), new NodeHeader("c", 4, "0.5.0", "own", "http://own"), 4, Duration.ofSeconds(60));
 
     @Test
     void theLevelWaitsForEveryNodeThatWasHeardLately() {
         pass(59, NEW_SERVER);
         assertThat(roster.agreedLevel())
                 .as("it has not listened for long enough")
-                .isEqualTo(1);
+                .isEqualTo(3);
         pass(100, NEW_SERVER, OLD_WORKER);
         pass(59, NEW_SERVER);
-        assertThat(roster.agreedLevel()).isEqualTo(1);
+        assertThat(roster.agreedLevel()).isEqualTo(3);
         pass(1, NEW_SERVER);
-        assertThat(roster.agreedLevel()).isEqualTo(2);
+        assertThat(roster.agreedLevel()).isEqualTo(4);
         roster.heard(OLD_WORKER.toHeader());
-        assertThat(roster.agreedLevel()).isEqualTo(1);
+        assertThat(roster.agreedLevel()).isEqualTo(3);
+    }
+
+    @Test
+    void aLevelThatTheStoreHasHoldsAtOnceUntilAnOlderNodeCalls() {
+        roster.startAt(4);
+        assertThat(roster.agreedLevel()).isEqualTo(4);
+
+        roster.heard(new NodeHeader("d", 1, "0.4.0", "held at level 1", "").toHeader());
+        assertThat(roster.agreedLevel()).isEqualTo(3);
     }
 
     @Test
@@ -38,7 +47,7 @@ class RosterTest {
         pass(100, OLD_WORKER);
         seconds += 600;
         pass(1);
-        assertThat(roster.agreedLevel()).isEqualTo(1);
+        assertThat(roster.agreedLevel()).isEqualTo(3);
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.format.schema.Schema;
@@ -141,8 +140,7 @@ public final class Cluster {
     NodeContext contextOf(SimulatedProcess process, Oddity oddity, ObjectStore store, Proofs proofs) {
         // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
         ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
-        Transport transport =
-                new SimulatedTransport(process, oddity, network, this::machine, proofs, new ServerDirectory(store));
+        Transport transport = new SimulatedTransport(process, oddity, network, this::machine, proofs);
         return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings)
                 .following(new ModelSources(source, process, world.dice()));
     }

@@ -3,13 +3,10 @@ package io.tidemark.simulation.cluster;
 import io.tidemark.engine.Transport;
 import io.tidemark.engine.cluster.identity.Acquaintances;
 import io.tidemark.engine.cluster.identity.Proofs;
-import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Network;
 import io.tidemark.simulation.world.SimulatedProcess;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -26,46 +23,35 @@ final class SimulatedTransport implements Transport, Acquaintances.Wire {
             Oddity oddity,
             Network network,
             Function<String, Machine> machines,
-            Proofs proofs,
-            ServerDirectory directory) {
+            Proofs proofs) {
         this.process = process;
         this.oddity = oddity;
         this.network = network;
         this.machines = machines;
-        this.acquaintances = new Acquaintances(proofs, directory, this, process);
+        this.acquaintances = new Acquaintances(proofs, this, process);
     }
 
     @Override
     public byte[] call(String url, byte[] message, Duration timeout) {
         return oddity.hear(
                 message,
-                acquaintances.callServer(
+                acquaintances.call(
                         url,
                         timeout,
-                        (pass, left) -> send(
-                                url,
-                                "message",
-                                left,
-                                machine -> machine.receiveAsServer(pass.orElseThrow(), message))));
+                        (pass, left) -> send(url, "message", left, machine -> machine.receiveAsServer(pass, message))));
     }
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return acquaintances.callWorker(
+        return acquaintances.call(
                 url,
                 timeout,
-                (pass, left) ->
-                        send(url, "piece", left, machine -> machine.receiveAsWorker(pass.orElseThrow(), message)));
+                (pass, left) -> send(url, "piece", left, machine -> machine.receiveAsWorker(pass, message)));
     }
 
     @Override
-    public Optional<byte[]> introduce(String url, byte[] message, Duration timeout) {
-        return Optional.of(send(url, "introduction", timeout, machine -> machine.receiveIntroduction(message)));
-    }
-
-    @Override
-    public List<String> directoryOf(String url, Duration timeout) {
-        throw new UnsupportedOperationException("No simulated node is of an older release");
+    public byte[] introduce(String url, byte[] message, Duration timeout) {
+        return send(url, "introduction", timeout, machine -> machine.receiveIntroduction(message));
     }
 
     private <T> T send(String url, String what, Duration timeout, Function<Machine, CompletableFuture<T>> receiver) {

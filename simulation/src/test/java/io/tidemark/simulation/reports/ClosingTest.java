@@ -98,11 +98,9 @@ class ClosingTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"800", "10000"})
-    void aBuildEndsBesideCommitsThatAreSlowToIndexAndHoldsNone(String oldSetting) {
-        Settings settings = EVERY_COMMIT_IS_LARGE.with(Map.of("closing_wait_millis", oldSetting));
-        Story.tell(1, SCHEMA, Retention.DEFAULT, settings, story -> {
+    @Test
+    void aBuildEndsBesideCommitsThatAreSlowToIndexAndHoldsNone() {
+        Story.tell(1, SCHEMA, Retention.DEFAULT, EVERY_COMMIT_IS_LARGE, story -> {
             buildBesideSlowIndexing(story);
 
             assertThat(isReady(story)).isTrue();

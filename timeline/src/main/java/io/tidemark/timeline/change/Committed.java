@@ -75,7 +75,7 @@ public record Committed(
     }
 
     public Committed withFilesJudgedIn(TableState state) {
-        return claim.files().isEmpty() || state.header().level() < ReceiptRun.FEATURE_LEVEL
+        return claim.files().isEmpty()
                 ? this
                 : new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant());
     }

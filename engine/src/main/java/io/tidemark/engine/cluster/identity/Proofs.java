@@ -49,7 +49,7 @@ public final class Proofs implements AutoCloseable {
         return proof.name();
     }
 
-    String writeNew() {
+    private String writeNew() {
         String name = scheduler.uniqueName();
         store.put(FOLDER + name, new Envelope("TMPF", 1).seal(new byte[0]));
         kept.add(name);

@@ -1,7 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
@@ -10,15 +9,12 @@ import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of one command that a server sends, attempt by attempt. None undoes what was done after it arrived. */
 final class CommandAttempts {
-    /** How a sequencer of release 0.3.0 or earlier answers a command with a newer part, which it has then not run. */
-    private static final String NOT_UNDERSTOOD = "Cannot decode a Command:";
 
     private final Command command;
     private final Timeline timeline;
@@ -62,27 +58,14 @@ final class CommandAttempts {
         }
         // Only a look after both numbers are known makes them true.
         checkWanted();
-        long reply = sendIfUnderstood(copy.apply(awaited), sequencer).orElseGet(() -> sequencer.applyAsLong(command));
+        long reply = sequencer.applyAsLong(copy.apply(awaited));
         if (reply != CommitCopies.TURNED_AWAY) {
             return reply;
         }
         long latest = timeline.fresh().state().leader().epoch();
-        awaited = new CommitCopies.Awaited(
-                latest, sendIfUnderstood(new CountRejections(latest), sequencer).orElse(0));
+        awaited = new CommitCopies.Awaited(latest, sequencer.applyAsLong(new CountRejections(latest)));
         throw ErrorCode.UNAVAILABLE.error(
                 "Another copy of the request may have been rejected meanwhile. Repeat the request.");
-    }
-
-    /** A table's level rises only minutes after its cluster starts, so this asks the sequencer and not the level. */
-    private static OptionalLong sendIfUnderstood(Command command, ToLongFunction<Command> sequencer) {
-        try {
-            return OptionalLong.of(sequencer.applyAsLong(command));
-        } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.INVALID && String.valueOf(e.getMessage()).startsWith(NOT_UNDERSTOOD)) {
-                return OptionalLong.empty();
-            }
-            throw e;
-        }
     }
 
     private void checkWanted() {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** What a server has heard of the other nodes. It may be out of date, which costs only time. */
 public interface Membership {
-    /** A server that knows of no others takes any table that needs one, and raises no feature level. */
+    /** A server that knows of no others takes any table that needs one, and uses the newest feature level. */
     Membership UNKNOWN = new Membership() {};
 
     /** The URLs of the servers that answer. */
@@ -23,21 +23,8 @@ public interface Membership {
         return FeatureLevel.NEWEST;
     }
 
-    /** The lowest feature level among the nodes heard so far. Unlike {@link #agreedLevel} it waits for no others. */
-    default int lowestLevelHeard() {
-        return readableLevel();
-    }
-
-    /**
-     * Whether a server of release 0.3.0 or earlier was running when this one started. Such a server is heard only seconds later,
-     * so this may wait for the listed servers to be asked.
-     */
-    default boolean startedBesideOlderServer() {
-        return false;
-    }
-
     /** The highest feature level that every node can read. */
     default int agreedLevel() {
-        return FeatureLevel.FIRST;
+        return readableLevel();
     }
 }

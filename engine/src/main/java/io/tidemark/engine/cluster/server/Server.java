@@ -328,8 +328,7 @@ public final class Server implements AutoCloseable {
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
             case Message.Poll poll -> host.board().poll(poll, Machines.areOne(host.url(), poll.url()));
             case Message.Report report -> {
-                Message.Report heard = MissingFileCheck.at(
-                        InspectionCheck.at(report, host), host.node().store());
+                Message.Report heard = MissingFileCheck.at(report, host.node().store());
                 host.board().report(OutputCheck.at(heard, host.board(), host.node()));
                 yield true;
             }

@@ -55,14 +55,9 @@ record TableMaker(Host host, HostedTables tables) {
         return table.fresh();
     }
 
-    /** Ids do not wait for the level: an older server that comes later can fail a reader by them, but not mislead it. */
     private TableHeader withFeatures(TableHeader header) {
-        Membership membership = host.placement().membership();
-        TableHeader leveled = header.atLevel(membership.agreedLevel());
-        boolean derived = leveled.level() >= SnapshotIds.FEATURE_LEVEL
-                || (!membership.startedBesideOlderServer()
-                        && membership.lowestLevelHeard() >= SnapshotIds.FEATURE_LEVEL);
-        return derived ? SnapshotIds.derivedFrom(0, leveled) : leveled;
+        return SnapshotIds.derivedFrom(
+                0, header.atLevel(host.placement().membership().agreedLevel()));
     }
 
     private int nextGeneration(String name) {

@@ -1,12 +1,14 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
+import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Timeline;
@@ -212,13 +214,12 @@ final class TakeoverPolicy {
         Scheduler scheduler = host.node().scheduler();
         Sequencer sequencer = fence(end);
         ownEpoch = sequencer.state().leader().epoch();
+        // No job or command looks at the levels below it.
+        if (sequencer.state().header().level() < FeatureLevel.LEAST) {
+            scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.LEAST), Duration.ZERO));
+        }
         leadership = Leadership.begin(
-                new Term(
-                        host.node(),
-                        sequencer,
-                        host.board(),
-                        new Lifetime(scheduler, sequencer.ended()),
-                        () -> host.placement().membership().lowestLevelHeard()),
+                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
                 timeline,
                 host.writes(),
                 host.imports(),

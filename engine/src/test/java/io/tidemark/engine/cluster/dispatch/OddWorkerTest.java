@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -157,7 +157,7 @@ class OddWorkerTest {
     }
 
     private CompletableFuture<Result> submit() {
-        return board.submit(new DeleteObjects(List.of()), group);
+        return board.submit(new ListUnnamed("", 0, new long[0]), group);
     }
 
     private List<Message.Assignment> poll(String worker) {

@@ -2,7 +2,7 @@ package io.tidemark.engine.cluster.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.engine.cleanup.DeleteObjects;
+import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.isolation.WritesInFlight;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskBoardTest {
-    private static final Task<?> TASK = new DeleteObjects(List.of());
+    private static final Task<?> TASK = new ListUnnamed("", 0, new long[0]);
 
     private long sequence;
     private final StoppedClock clock = new StoppedClock();
@@ -33,7 +33,7 @@ class TaskBoardTest {
     @Test
     void largeGroupsDivideTheSlotsByWeightAfterTheOtherTasks() {
         List<Task<?>> tasks = IntStream.range(0, 3)
-                .<Task<?>>mapToObj(i -> new DeleteObjects(List.of("of weight " + i)))
+                .<Task<?>>mapToObj(i -> new ListUnnamed(Integer.toString(i), 0, new long[0]))
                 .toList();
         for (int weight : new int[] {1, 2}) {
             TaskGroup group = TaskGroup.sharing(Lane.BUILD, weight);
@@ -42,7 +42,7 @@ class TaskBoardTest {
         board.submit(tasks.getFirst(), new TaskGroup(Lane.BUILD));
 
         List<Integer> weights = poll("worker").stream()
-                .map(given -> tasks.indexOf(Smile.read(given.task(), Task.class)))
+                .map(given -> Integer.parseInt(((ListUnnamed) Smile.read(given.task(), Task.class)).folder()))
                 .toList();
 
         assertThat(weights).containsExactlyInAnyOrder(0, 1, 1, 1, 2, 2, 2, 2, 2, 2);

@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
@@ -47,7 +45,6 @@ class RejectedRepeatTest {
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final AtomicReference<byte @Nullable []> delayed = new AtomicReference<>();
     private volatile boolean delaying;
-    private volatile boolean olderSequencer;
     private Server sequencer;
     private Server follower;
 
@@ -101,16 +98,6 @@ class RejectedRepeatTest {
         long instant = follower.execute("t", COMMIT);
 
         assertThat(instant).isPositive().isEqualTo(sequencer.execute("t", COMMIT));
-        assertThat(filesInTable()).containsOnlyOnce(FILE);
-    }
-
-    @Test
-    void aSequencerOfAnEarlierReleaseGetsACommitThatItCanRead() {
-        putFile();
-        olderSequencer = true;
-
-        assertThat(follower.execute("t", COMMIT)).isPositive();
-
         assertThat(filesInTable()).containsOnlyOnce(FILE);
     }
 
@@ -168,11 +155,7 @@ class RejectedRepeatTest {
             delayed.set(message);
             throw ErrorCode.UNAVAILABLE.error("No reply in time");
         }
-        if (olderSequencer
-                && Smile.read(message, Message.class) instanceof Message.Forward forward
-                && FeatureLevel.neededBy(Smile.read(forward.command(), Command.class)) > 2) {
-            return Smile.write(Result.of(() -> Smile.read(Smile.write(Map.of("@type", "Unknown")), Command.class)));
-        }
+
         return Optional.ofNullable(reachable.get(url))
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
                 .handle(message);

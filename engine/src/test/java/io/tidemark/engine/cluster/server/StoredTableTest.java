@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.timeline.state.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -122,6 +123,24 @@ class StoredTableTest {
         assertThat(new TakenFiles(node, state, () -> state).untaken(List.of(TAKEN_FILE, "other")))
                 .containsExactly("other");
         assertThat(snapshotIds().toString()).isEqualTo(facts.getProperty("ids"));
+    }
+
+    @Test
+    void anOldTableIsRaisedBeforeAnythingElseIsWrittenAndKeepsItsIds() throws IOException {
+        Properties facts = load("format-3", location -> true);
+        TableState old = server.table(TABLE);
+        List<Long> known = snapshotIds();
+        start();
+
+        commit("late", facts.getProperty("part"));
+
+        assertThat(old.header().level()).isLessThan(FeatureLevel.LEAST);
+        assertThat(server.table(TABLE).history().tailMap(old.instant(), false).values())
+                .extracting(Event::kind)
+                .startsWith(Event.Kind.FENCE, Event.Kind.UPGRADE);
+        assertThat(server.table(TABLE).history().values())
+                .anyMatch(event -> event.toString().contains("feature level " + FeatureLevel.LEAST));
+        assertThat(snapshotIds()).startsWith(known.toArray(Long[]::new));
     }
 
     private void readAndWrite(Properties facts) {

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
@@ -89,7 +88,6 @@ class UpkeepTest {
     private final AtomicInteger surveys = new AtomicInteger();
     private volatile CompletableFuture<Boolean> surveysMayBegin = CompletableFuture.completedFuture(true);
     private final Random random = new Random(1);
-    private int level = FeatureLevel.FIRST;
     private volatile CompletableFuture<Boolean> reportsMayPass = CompletableFuture.completedFuture(true);
     /** Each file is a task of its own, and no round begins by itself. */
     private Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "50", "upkeep_millis", "100000000"));
@@ -232,7 +230,7 @@ class UpkeepTest {
 
     @Test
     void aLargeCountReadsOnlyTheKeysOfRowsThatTheTailMayHaveSuperseded() {
-        level = 2;
+
         settings = settings.with(Map.of("settle_millis", "100000000", "file_rows", "400"));
         Server server = startWithTwoIndexes();
         for (long first = 0; first < 8000; first += 400) {
@@ -264,7 +262,7 @@ class UpkeepTest {
 
     @Test
     void aCountFindsTheSupersededRowAmongAHotKeysManyVersions() {
-        level = 2;
+
         settings = settings.with(Map.of("settle_millis", "100000000"));
         Server server = startWithTwoIndexes();
         // The last of each commit's hundred versions is the live one.
@@ -607,13 +605,7 @@ class UpkeepTest {
     }
 
     private Server startServer(String url) {
-        Server server = new Server(
-                context(), url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()), new Membership() {
-                    @Override
-                    public int agreedLevel() {
-                        return level;
-                    }
-                });
+        Server server = new Server(context(), url, new ImportPolicy(List.of(URI.create("s3://lake/")), List.of()));
         reachable.put(url, server);
         server.start();
         return server;
