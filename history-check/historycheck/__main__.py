@@ -29,8 +29,8 @@ def main() -> int:
         parser.error("Cannot use only one of --url and --data. Give both, or neither to start a cluster here.")
     if options.command == "failover" and options.slow_upload_store and (options.url or options.store != "s3"):
         parser.error("Cannot slow a store that is not started here. Give --store s3, and no --url.")
-    if options.command == "run" and not 0 <= options.share_at_level_1 <= 1:
-        parser.error(f"Invalid share at level 1, {options.share_at_level_1:g}: it must be from 0 to 1.")
+    if options.command == "run" and not 0 <= options.share_held <= 1:
+        parser.error(f"Invalid share, {options.share_held:g}: it must be from 0 to 1.")
     match options.command:
         case "node-options":
             print(*NODE_OPTIONS)
@@ -101,7 +101,13 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="overrides a node setting")
     run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
     run.add_argument(
-        "--share-at-level-1",
+        "--upgrade-from",
+        type=Path,
+        metavar="PROGRAM",
+        help="bin/tidemark of the last release, which the nodes run until --share-held has passed",
+    )
+    run.add_argument(
+        "--share-held",
         type=float,
         default=0.5,
         help="the share of --seconds before the feature level may rise; with 1 it never does (default: 0.5)",

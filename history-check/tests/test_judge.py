@@ -237,9 +237,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_level_never_falls_and_must_rise_once_it_is_released(self) -> None:
         for first, last, released, broken in (
-            (1, 2, True, []),
-            (2, 1, False, [Promise.LEVEL_RISES]),
-            (1, 1, True, [Promise.LEVEL_RISES]),
+            (3, 4, True, []),
+            (4, 3, False, [Promise.LEVEL_RISES]),
+            (3, 3, True, [Promise.LEVEL_RISES]),
         ):
             sample = Sample()
             sample.calls["table"].reply["feature_level"] = first

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from ..load.api import peek
 from ..load.follower import CATALOG, catalog_properties
-from ..record import Json
+from ..record import HELD_LEVEL, Json
 from .clock import Clock
 from .disk import Disk
 from .link import Link
@@ -38,7 +38,7 @@ NODE_OPTIONS = [
     "--set=pack_parts=4",
     "--set=file_rows=500",
 ]
-HOLD_LEVEL = "--feature-level=1"
+HOLD_LEVEL = f"--feature-level={HELD_LEVEL}"
 _CHECK_HISTORY = Path(__file__).parents[3] / "bin/check-history"
 _LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
@@ -65,6 +65,12 @@ class Cluster:
         self._minio_port: int | None = None
         self._environment = {"TIDEMARK_JAVA_OPTS": _JAVA_OPTIONS, "AWS_EC2_METADATA_DISABLED": "true"}
         os.environ["TIDEMARK_TOKEN"] = secrets.token_hex(16)
+
+    def upgrade(self, node: Node, program: Path) -> None:
+        """From its next start the node runs this program, and does not hold the feature level down."""
+        node.command[:] = [
+            str(program) if word == str(self._program) else word for word in node.command if word != HOLD_LEVEL
+        ]
 
     @property
     def nodes(self) -> list[Node]:

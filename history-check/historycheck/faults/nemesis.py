@@ -9,7 +9,7 @@ from random import Random
 
 from ..load.tables import tables
 from ..record import LEVEL_RELEASED, Fault, add_fault, now
-from .cluster import HOLD_LEVEL, Cluster, get
+from .cluster import Cluster, get
 from .harm import harm, is_possible
 from .kinds import KINDS, Kind
 from .node import Node
@@ -33,26 +33,26 @@ class Nemesis:
             raise SystemExit(f"Cannot make all of {names} with these options. See docs/history-check.md.")
         self._deck = self._deal()
 
-    async def work(self, seconds: float, share_at_level_1: float, at_once: int) -> None:
+    async def work(self, seconds: float, share_held: float, at_once: int, program: Path) -> None:
         """The faults go on while the level is released, and that time does not count."""
 
         async def keep_time() -> None:
-            await asyncio.sleep(seconds * share_at_level_1)
-            if share_at_level_1 < 1:
-                await self._release_the_level()
-            self._until = now() + seconds * (1 - share_at_level_1)
+            await asyncio.sleep(seconds * share_held)
+            if share_held < 1:
+                await self._upgrade(program)
+            self._until = now() + seconds * (1 - share_held)
 
         await asyncio.gather(keep_time(), *(self._one_after_another() for _ in range(at_once)))
 
-    async def _release_the_level(self) -> None:
-        """Restarts the servers one at a time, as an operator would."""
-        for server in self._cluster.servers:
-            async with self._claim({server}):
-                server.command.remove(HOLD_LEVEL)
+    async def _upgrade(self, program: Path) -> None:
+        """Restarts the nodes one at a time, as an operator would."""
+        for node in self._random.sample(self._cluster.nodes, len(self._cluster.nodes)):
+            async with self._claim({node}):
+                self._cluster.upgrade(node, program)
                 start = now()
-                async with harm(self._cluster, KINDS["terminate"], [server]):
+                async with harm(self._cluster, KINDS["terminate"], [node]):
                     await asyncio.sleep(1)
-            add_fault(self._folder, Fault(LEVEL_RELEASED, start, now(), [server.peer_url]))
+            add_fault(self._folder, Fault(LEVEL_RELEASED, start, now(), [node.peer_url]))
 
     @contextlib.asynccontextmanager
     async def _claim(self, nodes: set[Node]) -> AsyncIterator[None]:

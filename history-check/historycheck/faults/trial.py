@@ -17,7 +17,8 @@ async def trial(folder: Path, options: Namespace) -> None:
     this = asyncio.current_task()
     assert this
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
-    cluster = Cluster(options.program, folder / "cluster", options.separate, options.faketime, options.set)
+    first = options.upgrade_from or options.program
+    cluster = Cluster(first, folder / "cluster", options.separate, options.faketime, options.set)
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
@@ -37,7 +38,7 @@ async def trial(folder: Path, options: Namespace) -> None:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
                 await Nemesis(cluster, folder, options.seed, options.fault).work(
-                    options.seconds, options.share_at_level_1, options.at_once
+                    options.seconds, options.share_held, options.at_once, options.program
                 )
                 for node in cluster.nodes:
                     if node.has_exited():

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from ..record import LEVEL_RELEASED, Call, Fault
+from ..record import HELD_LEVEL, LEVEL_RELEASED, Call, Fault
 from .commits import Commit
 from .order import HighWater
 from .verdict import Promise, Verdict
@@ -19,5 +19,5 @@ def judge_levels(calls: list[Call], commits: list[Commit], faults: list[Fault], 
         verdict.require(Promise.LEVEL_RISES, view.reply["feature_level"] >= level, view, "is below", earlier)
     if views and any(fault.kind == LEVEL_RELEASED for fault in faults):
         last = max(views, key=lambda view: view.start)
-        verdict.require(Promise.LEVEL_RISES, last.reply["feature_level"] > 1, last, "is still at level 1")
-    return Counter(seen.before(commit.first.start)[0] or 1 for commit in commits if commit.acknowledgement)
+        verdict.require(Promise.LEVEL_RISES, last.reply["feature_level"] > HELD_LEVEL, last, "has not risen")
+    return Counter(seen.before(commit.first.start)[0] or HELD_LEVEL for commit in commits if commit.acknowledgement)

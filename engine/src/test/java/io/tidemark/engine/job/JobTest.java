@@ -39,7 +39,8 @@ class JobTest {
             Command failing = leader -> {
                 try (Job job = Job.pinned(leader.term(), Pin.Kind.INDEX, Duration.ZERO)) {
                     job.vital(CompletableFuture.failedFuture(cause));
-                    return job.await(job.run(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.UPKEEP))).listed();
+                    return job.await(job.run(new ListUnnamed("", 0, new long[0]), new TaskGroup(Lane.UPKEEP)))
+                            .listed();
                 }
             };
             assertThatThrownBy(() -> server.execute(table, failing)).isSameAs(cause);

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.state.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -38,6 +37,7 @@ import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
