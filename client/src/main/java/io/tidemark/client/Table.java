@@ -17,9 +17,13 @@ import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A handle on a table, by name. */
 public final class Table {
+    private static final Logger LOG = LoggerFactory.getLogger(Table.class);
+
     private final Servers servers;
     private final Scheduler scheduler;
     private final @Nullable ObjectStore store;
@@ -79,7 +83,8 @@ public final class Table {
 
     /**
      * As {@link #register}, except that compaction leaves the files in place until it is asked, and that the first
-     * import into a table reads no keys and supersedes nothing.
+     * import into a table supersedes nothing. A small one is refused if it has a key twice. A large one is not checked, which
+     * {@link TableInfo#uncheckedKeys} shows.
      */
     public CommitOutcome importFiles(String requestId, List<String> fileUris) {
         return importFiles(requestId, fileUris, false);
@@ -240,6 +245,11 @@ public final class Table {
         try {
             JsonNode reply = writes.commit(commit);
             JsonNode instant = reply.path("instant");
+            if (reply.path("unchecked_keys").asBoolean()) {
+                LOG.warn(
+                        "The first import into {} was too large to be checked for duplicate keys. A record-key index counts them.",
+                        name);
+            }
             return instant.isIntegralNumber()
                     ? new CommitOutcome.Done(
                             instant.asLong(), reply.path("repeated").asBoolean())

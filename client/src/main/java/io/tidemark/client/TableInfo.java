@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A table at its latest instant.
  *
  * @param storedRows superseded rows count until they are compacted
+ * @param uncheckedKeys rows of its first import may share a key, so Iceberg clients are not told of the key
  */
 public record TableInfo(
         String name,
@@ -23,6 +24,7 @@ public record TableInfo(
         long storedRows,
         long bytes,
         long unsettledKeys,
+        boolean uncheckedKeys,
         List<IndexStatus> indexes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
     /**

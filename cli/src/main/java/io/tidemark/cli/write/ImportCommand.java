@@ -46,7 +46,7 @@ public final class ImportCommand extends CommittingCommand {
 
     @Option(
             names = "--upsert",
-            description = "Resolve duplicate keys in a table's first import too, which reads the key columns.")
+            description = "Keep only the last row of each key in a table's first import too, which reads all its keys.")
     private boolean upsert;
 
     @Mixin
@@ -98,23 +98,32 @@ public final class ImportCommand extends CommittingCommand {
                         .put("instant", instant)
                         .put("created", created)
                         .put("files", info.files())
-                        .put("stored_rows", info.storedRows()),
+                        .put("stored_rows", info.storedRows())
+                        .put("unchecked_keys", info.uncheckedKeys()),
                 what + ". It has " + Words.count(info.storedRows(), "stored row") + " in "
                         + Words.count(info.files(), "file") + ".");
+        if (info.uncheckedKeys()) {
+            terminal()
+                    .err()
+                    .println(
+                            "Warning: rows of the first import may have duplicate keys, and a lookup then gives them all."
+                                    + " Iceberg clients are told of no key until a count finds none. To count them: tidemark index create "
+                                    + info.name() + " " + String.join(",", info.key()));
+        }
     }
 
-    /** Whether the first file may not show all the columns. Several places or an upsert have to do with that one. */
+    /** Whether the first file may not show all the columns. Several places or a request id have to do with that one. */
     private boolean needsAllFooters(List<String> uris) {
-        boolean plain = places.size() == 1 && !upsert && !hasRequestId();
+        boolean plain = places.size() == 1 && !hasRequestId();
         return (plain && uris.size() > 1) || uris.stream().anyMatch(PARTITION_FOLDER.asPredicate());
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
     private CommitOutcome importWhole(
             TidemarkClient client, Table table, String format, String requestId, boolean create) {
-        if (places.size() > 1 || upsert) {
+        if (places.size() > 1) {
             throw ErrorCode.INVALID.error(
-                    "Cannot import an Iceberg table or a partitioned folder with other places or --upsert. Give it alone, for a new table.");
+                    "Cannot import an Iceberg table or a partitioned folder with other places. Give it alone, for a new table.");
         }
         Map<String, Object> request = Map.of(
                 "table",
@@ -126,7 +135,9 @@ public final class ImportCommand extends CommittingCommand {
                 "properties",
                 options.asProperties(),
                 "request_id",
-                requestId);
+                requestId,
+                "upsert",
+                upsert);
         try {
             JsonNode reply = client.post("/iceberg/imports", request);
             return new CommitOutcome.Done(

@@ -20,6 +20,7 @@ import io.tidemark.engine.repair.Digests;
 import io.tidemark.engine.repair.LostKeys;
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.settling.Settling;
+import io.tidemark.engine.verify.DuplicateReport;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
@@ -226,6 +227,7 @@ public final class TableJobs {
             }
             Lifetime lifetime = term.lifetime();
             keyIndexing.dropIfUseless();
+            DuplicateReport.noteIfAllUpserted(term);
             if (!hurried) {
                 tidyIfDue();
             }

@@ -64,10 +64,6 @@ public final class DurationUnits {
         });
     }
 
-    static boolean anyIn(Map<String, String> properties) {
-        return properties.keySet().stream().anyMatch(name -> name.startsWith(PREFIX));
-    }
-
     /** Throws {@code invalid} if the table or an earlier file has another unit. */
     public void add(String location, Map<String, String> unitsByField) {
         unitsByField.forEach((field, unit) -> {

@@ -9,7 +9,9 @@ import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.imports.FirstImportKeys.Duplicate;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
@@ -23,22 +25,41 @@ import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lets the files of a later commit keep columns in their paths, as those of an imported folder do, and holds them to its {@link DurationUnits}. */
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
+    private static final Logger LOG = LoggerFactory.getLogger(NewPartitions.class);
     private static final int PARALLEL_READS = 32;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
     private static final Duration LONGEST_WAIT_FOR_A_SEQUENCER = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(50);
+
+    /** @param uncheckedKeys whether it is a first import whose rows may share a record key */
+    public record Taken(ReportedCommit.Report report, boolean uncheckedKeys) {}
+
+    private enum KeyCheck {
+        NOT_NEEDED,
+        PASSED,
+        SKIPPED
+    }
+
+    private record Checked(Commit commit, KeyCheck keys) {}
 
     private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits, Set<String> timesOfDay) {}
 
@@ -64,15 +85,49 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return fresh;
     }
 
+    /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */
+    public Taken commit(TableState table, Commit commit, ToLongFunction<ReportedCommit> execute) {
+        return server.fileRoom().during(commit.files().size(), () -> {
+            Checked checked = check(table, commit);
+            ReportedCommit.Report report =
+                    ReportedCommit.Report.of(execute.applyAsLong(new ReportedCommit(checked.commit)));
+            if (checked.keys == KeyCheck.PASSED && !report.repeated()) {
+                // Another first import may have come before this one.
+                noteDistinctKeys(server, table, now -> isFirstWrite(now, report.instant()));
+            }
+            return new Taken(report, checked.keys == KeyCheck.SKIPPED);
+        });
+    }
+
+    private static boolean isFirstWrite(TableState table, long instant) {
+        return table.file(0) instanceof DataFile first && first.addedAt() == instant;
+    }
+
+    /** Without the note the key is only in doubt, so a failure here must not fail the caller's request. */
+    public static void noteDistinctKeys(Server server, TableState table, Predicate<TableState> checked) {
+        try {
+            TableState now = server.reader(table).source().fresh();
+            if (DistinctKeys.areInDoubt(now) && !DistinctKeys.areNoted(now) && checked.test(now)) {
+                server.execute(now, new AlterTable(TableAltered.notingDistinctKeys()));
+            }
+        } catch (TidemarkException e) {
+            LOG.warn("Cannot note that the keys of table {} are distinct: {}", table.name(), e.getMessage());
+        }
+    }
+
     /** Returns the same commit, with its files bound to the values in their paths if they have any. */
     public Commit resolve(TableState table, Commit commit) {
+        return check(table, commit).commit;
+    }
+
+    private Checked check(TableState table, Commit commit) {
         try {
-            return commit.files().isEmpty() ? commit : bind(table, commit);
+            return commit.files().isEmpty() ? new Checked(commit, KeyCheck.NOT_NEEDED) : bind(table, commit);
         } catch (TidemarkException unusable) {
             if (unusable.code() == ErrorCode.UNAVAILABLE || !anotherCopyCommits(table, commit)) {
                 throw unusable;
             }
-            return commit;
+            return new Checked(commit, KeyCheck.NOT_NEEDED);
         }
     }
 
@@ -92,21 +147,19 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
     }
 
-    private Commit bind(TableState table, Commit commit) {
+    private Checked bind(TableState table, Commit commit) {
         List<String> files = commit.files().stream().map(policy::check).toList();
         List<String> named = commit.files().stream().map(policy::asNamed).toList();
         // The ledger answers for what was committed before, even if the files are gone by now.
-        if (table.ledger()
-                .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
-                .isPresent()) {
-            return commit;
+        OptionalLong earlier = table.ledger().judge(new Ledger.Claim(commit.requestId(), List.of(), files));
+        if (earlier.isPresent()) {
+            boolean inDoubt = isFirstWrite(table, earlier.getAsLong()) && DistinctKeys.areInDoubt(table);
+            return new Checked(commit, inDoubt ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED);
         }
         server.fileRoom().require(files.size());
-        if (commit.imports() || (Committed.neverWritten(table) && !commit.upsert())) {
+        boolean first = Committed.neverWritten(table) && !commit.upsert();
+        if (commit.imports() || first) {
             new LoggedFiles(context, policy).requireLive(files);
-        }
-        if (!needsFooters(table, files, named)) {
-            return commit;
         }
         List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));
         DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
@@ -114,22 +167,36 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         TimeUnits times = times(table);
         found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
-        if (units.added().isEmpty()
+        KeyCheck unread =
+                first && table.schema().keyed() && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
+        boolean checksKeys = unread == KeyCheck.SKIPPED && files.size() <= FirstImportKeys.MOST_FILES;
+        if (!checksKeys
+                && units.added().isEmpty()
                 && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
-            return commit;
+            return new Checked(commit, unread);
         }
         PathLevels.checkNew(table, offers);
         PathSpellings.check(table, offers);
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(offers, PARALLEL_READS);
+        FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
+        boolean checked = checksKeys && keys.areQuickToCheck();
+        Optional<Duplicate> duplicate = checked ? keys.firstDuplicate((_, _) -> false) : Optional.empty();
+        // A writer's first commit resolves them as all its later ones will. An import may have been given the wrong
+        // key.
+        if (duplicate.isPresent() && commit.imports()) {
+            throw duplicate.get().refuse();
+        }
         declare(table, sources, units);
-        return new Commit(
-                commit.requestId(),
-                commit.parts(),
-                List.of(),
-                commit.upsert(),
-                new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE),
-                commit.imports());
+        return new Checked(
+                new Commit(
+                        commit.requestId(),
+                        commit.parts(),
+                        List.of(),
+                        commit.upsert() || duplicate.isPresent(),
+                        new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE),
+                        commit.imports() || duplicate.isPresent()),
+                !checked ? unread : duplicate.isEmpty() ? KeyCheck.PASSED : KeyCheck.NOT_NEEDED);
     }
 
     /**
@@ -172,22 +239,6 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             }
         }
         return DurationUnits.Earlier.NOTHING;
-    }
-
-    /** Most commits have neither values in paths nor durations, and are passed on as they are. */
-    private boolean needsFooters(TableState table, List<String> files, List<String> named) {
-        return Stream.concat(files.stream(), named.stream())
-                        .anyMatch(file ->
-                                file.contains("=") && PathValues.of(file).namesAny(table.schema()))
-                || DurationUnits.anyIn(table.header().properties())
-                || times(table).anyOdd(table)
-                || context.scheduler()
-                        .map(files, PARALLEL_READS, this::hasDurations)
-                        .contains(true);
-    }
-
-    private boolean hasDurations(String file) {
-        return !context.parquet().outlineOf(file).durationUnits().isEmpty();
     }
 
     private String realPath(Schema schema, String named) {

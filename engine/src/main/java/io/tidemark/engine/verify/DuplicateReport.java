@@ -8,7 +8,9 @@ import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DuplicatesCounted;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class DuplicateReport {
     private static final Logger LOG = LoggerFactory.getLogger(DuplicateReport.class);
     private static final Duration PAUSE_AFTER_DAMAGE = Duration.ofSeconds(5);
+    private static final int FILES_WORTH_A_NOTE = 4096;
 
     private final Term term;
     private final long indexId;
@@ -96,6 +99,17 @@ public final class DuplicateReport {
         }
     }
 
+    /** Spares those who ask about a large table's keys a pass over its files. */
+    public static void noteIfAllUpserted(Term term) {
+        TableState state = term.state();
+        if (state.schema().keyed()
+                && state.files().live().files() > FILES_WORTH_A_NOTE
+                && !DistinctKeys.areNoted(state)
+                && !DistinctKeys.areInDoubt(state)) {
+            term.record(TableAltered.notingDistinctKeys());
+        }
+    }
+
     private boolean wanted() {
         return term.lifetime().alive() && due();
     }
@@ -138,6 +152,10 @@ public final class DuplicateReport {
                         state.index(indexId))
                 .countAmong(files);
         term.record(new DuplicatesCounted(indexId, count));
+        if (count == 0 && !files.isEmpty() && !DistinctKeys.areNoted(state)) {
+            // The count goes with its index.
+            term.record(TableAltered.notingDistinctKeys());
+        }
         if (count > 0) {
             LOG.warn("In table {}, {} imported rows repeat the record key of another", state.name(), count);
         }

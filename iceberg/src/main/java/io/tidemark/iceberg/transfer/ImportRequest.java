@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param source an Iceberg table's metadata file or folder, or else a folder of Parquet files
  * @param properties as when a client creates a table
  * @param requestId of the table's first commit
+ * @param upsert keeps only the last row of each key
  */
 public record ImportRequest(
         String table,
         String source,
         boolean iceberg,
         Map<String, String> properties,
-        @Nullable String requestId) {
-    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?, "request_id"?}}. */
+        @Nullable String requestId,
+        boolean upsert) {
+    /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?, "request_id"?, "upsert"?}}. */
     public static ImportRequest of(JsonNode json) {
         return Json.read(
                 "import",
@@ -31,7 +33,8 @@ public record ImportRequest(
                         JsonUtil.getString("source", json),
                         isIceberg(JsonUtil.getString("format", json)),
                         json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of(),
-                        JsonUtil.getStringOrNull("request_id", json)));
+                        JsonUtil.getStringOrNull("request_id", json),
+                        json.hasNonNull("upsert") && JsonUtil.getBool("upsert", json)));
     }
 
     /** From the protocol's request to register a table. */
@@ -43,7 +46,8 @@ public record ImportRequest(
                         IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)),
                         true,
                         Map.of(),
-                        null));
+                        null,
+                        false));
     }
 
     private static boolean isIceberg(String format) {

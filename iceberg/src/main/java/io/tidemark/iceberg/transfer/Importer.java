@@ -9,11 +9,11 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.PathColumns;
-import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.imports.FirstImportKeys;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
@@ -21,9 +21,11 @@ import io.tidemark.format.part.UploadName;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
@@ -32,6 +34,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
@@ -76,6 +79,9 @@ public final class Importer {
         FreeName vacancy = server.vacancy(request.table(), caller);
         FileRoom room = server.fileRoom();
         if (request.iceberg()) {
+            if (request.upsert()) {
+                throw ErrorCode.INVALID.error("Cannot import an Iceberg table with upsert: its rows have no order");
+            }
             ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source()));
             room.require(foreign.files().size());
             return room.during(foreign.files().size(), () -> create(request, vacancy, foreign));
@@ -101,10 +107,41 @@ public final class Importer {
         TableHeader header = plain.withProperties(plain.properties()
                 .plusAll(foreign.properties())
                 .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
-        String requestId = Objects.requireNonNullElse(request.requestId(), "import-" + header.id());
-        List<Command> first =
-                foreign.files().isEmpty() ? List.of() : List.of(commitOf(requestId, header, foreign.files()));
-        return server.createTable(vacancy, header, first);
+        if (foreign.files().isEmpty()) {
+            return server.createTable(vacancy, header, List.of());
+        }
+        List<ParquetSource> sources = inspect(header, foreign.files());
+        boolean distinct = !request.upsert() && keysAreDistinct(request, header, sources, foreign.files());
+        Commit commit = new Commit(
+                Objects.requireNonNullElse(request.requestId(), "import-" + header.id()),
+                List.of(),
+                List.of(),
+                request.upsert(),
+                catalogFiles(header, sources, foreign.files()),
+                true);
+        return server.createTable(
+                vacancy,
+                distinct ? header.withProperties(header.properties().plus(DistinctKeys.PROPERTY, "true")) : header,
+                List.of(commit));
+    }
+
+    /** False if they are not checked. Iceberg does not enforce its identifier fields, so a table that breaks them is taken too. */
+    private boolean keysAreDistinct(
+            ImportRequest request, TableHeader table, List<ParquetSource> sources, List<ForeignTable.File> files) {
+        FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
+        if (!keys.areQuickToCheck()) {
+            return false;
+        }
+        Optional<FirstImportKeys.Duplicate> duplicate =
+                keys.firstDuplicate((file, row) -> files.get(file).deleted().contains(row));
+        if (duplicate.isPresent() && request.properties().containsKey(ServedProperties.KEY)) {
+            throw request.iceberg()
+                    ? duplicate
+                            .get()
+                            .refuse("Remove the duplicates from that table, or choose a key that tells the rows apart.")
+                    : duplicate.get().refuse();
+        }
+        return duplicate.isEmpty();
     }
 
     private static ForeignTable read(ImportRequest request, Supplier<ForeignTable> source) {
@@ -115,7 +152,7 @@ public final class Importer {
         }
     }
 
-    private Commit commitOf(String requestId, TableHeader table, List<ForeignTable.File> files) {
+    private List<ParquetSource> inspect(TableHeader table, List<ForeignTable.File> files) {
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(
                         files.stream()
@@ -131,12 +168,16 @@ public final class Importer {
                         "Cannot import " + file.location() + ": a delete names a row that it does not have");
             }
         }
+        return sources;
+    }
+
+    private CatalogFiles catalogFiles(TableHeader table, List<ParquetSource> sources, List<ForeignTable.File> files) {
         CatalogFiles.Deleted deleted = storeVectors(table, files);
         // An incremental reader would take an append's rows without its deletes.
         SnapshotTerms terms = deleted == null
                 ? SnapshotTerms.NONE
                 : new SnapshotTerms(0, Map.of("operation", DataOperations.OVERWRITE), null);
-        return Commit.of(requestId, new CatalogFiles(table.id(), sources, deleted, terms), false);
+        return new CatalogFiles(table.id(), sources, deleted, terms);
     }
 
     private CatalogFiles.@Nullable Deleted storeVectors(TableHeader table, List<ForeignTable.File> files) {

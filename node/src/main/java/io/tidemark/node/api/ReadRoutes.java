@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.Count;
@@ -20,6 +21,7 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -142,12 +144,24 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         ReadTarget target = new ReadTarget(server, Paths.table(exchange));
         Optional<Long> at = instant(
                 target, request.integer("at", 0), FollowRoutes.snapshotId(request), Optional.empty(), Optional.empty());
-        ReadMemory.reserveVerify(exchange, server.table(Paths.table(exchange)));
-        return read(
+        TableState table = server.table(Paths.table(exchange));
+        ReadMemory.reserveVerify(exchange, table);
+        Verification found = read(
                 target,
                 at.map(ReadOptions.LATEST::withAt).orElse(ReadOptions.LATEST),
                 Duration.ZERO,
                 reader -> reader.verify(Paths.index(exchange), at.orElse(null)));
+        if (found.exact() && found.rows() > 0 && found.duplicateKeys() == 0) {
+            // Verifying is how the duplicates of a first import are counted again once they are mended.
+            NewPartitions.noteDistinctKeys(
+                    server,
+                    table,
+                    now -> now.findIndex(Paths.index(exchange))
+                            .filter(index -> table.indexes().containsKey(index.id())
+                                    && now.schema().isKey(index.spec().columns()))
+                            .isPresent());
+        }
+        return found;
     }
 
     private static void nameSnapshot(Exchange exchange, ReadTarget target, long instant) {

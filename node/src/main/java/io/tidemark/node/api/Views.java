@@ -7,6 +7,7 @@ import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.http.Json;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
@@ -47,6 +48,7 @@ record Views(Server server, boolean hasWorkers) {
                         "retained_bytes",
                         table.files().stored().bytes() - table.files().live().bytes())
                 .put("unsettled_keys", table.tail().keyCount())
+                .put("unchecked_keys", DistinctKeys.areInDoubt(table))
                 .put(
                         "sequencer",
                         table.leader().url().isEmpty() ? null : table.leader().url());

@@ -130,20 +130,26 @@ record WriteRoutes(
         long startNanos = clock.nanoTime();
         String table = Paths.table(exchange);
         markIfSequencer(exchange);
-        ReportedCommit.Report report = ReportedCommit.Report.of(
-                Target.isNamedById(exchange)
-                        ? commitTo(Target.of(server, exchange), commit)
-                        : CurrentTable.call(server, table, () -> commitByName(exchange, commit)));
+        NewPartitions.Taken taken = Target.isNamedById(exchange)
+                ? commitTo(Target.of(server, exchange), commit)
+                : CurrentTable.call(server, table, () -> commitByName(exchange, commit));
+        ReportedCommit.Report report = taken.report();
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
             latencies.record(table, startMillis, clock.since(startNanos));
         }
-        return report.repeated() ? report : Map.of("instant", report.instant());
+        if (report.repeated()) {
+            return report;
+        }
+        return taken.uncheckedKeys()
+                ? Map.of("instant", report.instant(), "unchecked_keys", true)
+                : Map.of("instant", report.instant());
     }
 
     /** A part names its table. Files do not, so a late copy could add them to a new table of the same name. */
-    private long commitByName(Exchange exchange, Commit commit) {
+    private NewPartitions.Taken commitByName(Exchange exchange, Commit commit) {
         if (commit.files().isEmpty()) {
-            return server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
+            long reply = server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
+            return new NewPartitions.Taken(ReportedCommit.Report.of(reply), false);
         }
         // The name is looked up once, so that the table which lets the files in is the one that gets them.
         Target target = Target.of(server, exchange);
@@ -153,11 +159,8 @@ record WriteRoutes(
         return commitTo(target, commit);
     }
 
-    private long commitTo(Target target, Commit commit) {
-        return server.fileRoom()
-                .during(
-                        commit.files().size(),
-                        () -> target.execute(new ReportedCommit(partitions.resolve(target.table(), commit))));
+    private NewPartitions.Taken commitTo(Target target, Commit commit) {
+        return partitions.commit(target.table(), commit, target::execute);
     }
 
     private void markIfSequencer(Exchange exchange) {

@@ -261,6 +261,9 @@ paths:
                   repeated:
                     type: boolean
                     description: True if the id had already committed other parts or files, so these were left out
+                  unchecked_keys:
+                    type: boolean
+                    description: True if this first import was too large to be checked for duplicate record keys
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/spec:
     parameters: [{$ref: "#/components/parameters/table"}]
@@ -780,6 +783,7 @@ components:
         bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}
         retained_bytes: {$ref: "#/components/schemas/Long", description: "The size of the data files that only older instants need"}
         unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
+        unchecked_keys: {type: boolean, description: "Whether rows may share a record key. Iceberg clients are then told of no key."}
         follows:
           type: object
           additionalProperties: false

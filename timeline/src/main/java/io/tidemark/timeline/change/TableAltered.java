@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.RevivedRows;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -17,13 +18,17 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
         implements Change {
     /** Properties that clients neither see nor set. */
     public static final Set<String> INTERNAL =
-            Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY, RevivedRows.PROPERTY);
+            Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY, RevivedRows.PROPERTY, DistinctKeys.PROPERTY);
 
     private static final int MAX_PROPERTIES = 1_000;
 
     /** Keeps all later events after that time. */
     public static TableAltered passing(long millis) {
         return new TableAltered(null, Map.of(PassedTime.PROPERTY, Long.toString(millis)), List.of());
+    }
+
+    public static TableAltered notingDistinctKeys() {
+        return new TableAltered(null, Map.of(DistinctKeys.PROPERTY, "true"), List.of());
     }
 
     public static TableAltered revivingRows() {
