@@ -23,6 +23,8 @@ class Node:
         self.command = [Path(root or ROOT) / "bin/tidemark", "node", f"--role={role}", f"--store={store or folder / "store"}", f"--allow={folder}",
                         f"--listen=127.0.0.1:{self.port}", *options]
         self.env = os.environ | {"TIDEMARK_JAVA_OPTS": java, "AWS_EC2_METADATA_DISABLED": "true"} | (env or {})
+        if not store and not (folder / "store").exists():
+            subprocess.run([self.command[0], "init", folder / "store"], capture_output=True)
         self.start()
 
     def start(self):

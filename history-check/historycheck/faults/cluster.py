@@ -90,6 +90,8 @@ class Cluster:
                 self.lake = f"s3://{BUCKET}/lake"
             elif self.network:
                 self.store_disk = self._disk(self._folder / "store")
+            if store != "s3":
+                await self._mark_folder()
             self.servers = [await self._start_node("server", number) for number in range(servers)]
             self.workers = [await self._start_node("worker", number) for number in range(workers)]
             for node in self.nodes:
@@ -106,6 +108,13 @@ class Cluster:
                 break
             await asyncio.sleep(0.2)
         raise RuntimeError(f"Cannot start {node.name}. See {node.log}.")
+
+    async def _mark_folder(self) -> None:
+        marking = await asyncio.create_subprocess_exec(
+            self._program, "init", self._folder / "store" / "tidemark", stdout=asyncio.subprocess.DEVNULL
+        )
+        if await marking.wait():
+            raise RuntimeError("Cannot mark the store's folder")
 
     async def _start_node(self, role: str, number: int) -> Node:
         name, port = f"{role}-{number + 1}", next(self._ports)

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
+import io.tidemark.cli.cluster.InitCommand;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.iceberg.ExportCommand;
 import io.tidemark.cli.index.IndexCommand;
@@ -39,6 +40,7 @@ public final class Main implements Terminal.Owner {
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
+            InitCommand.class,
             NodeCommand.class,
             TableCommand.class,
             FollowTable.class,

@@ -30,6 +30,7 @@ import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
+import io.tidemark.store.FolderMark;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.KnownFolder;
@@ -73,8 +74,9 @@ public final class Node implements AutoCloseable {
 
     private Node() {}
 
-    /** Returns when the node can answer. */
+    /** For a program that runs a node of its own, and so needs no mark on a new folder. Returns when the node can answer. */
     public static Node start(NodeOptions options) {
+        FolderMark.allowCluster(options.storeConfig().main());
         return start(options, () -> {});
     }
 

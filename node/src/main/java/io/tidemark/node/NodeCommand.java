@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
         sortOptions = false,
         footer = {
             "%nExamples:",
-            "  tidemark node --store ./store",
+            "  tidemark init ./store; tidemark node --store ./store",
             "  TIDEMARK_TOKEN=... tidemark node --store s3://lake/tidemark --role server \\",
             "      --listen 0.0.0.0:7420 --allow s3://lake/shipments"
         })

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.Lifetime;
+import io.tidemark.store.FolderMark;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +51,7 @@ class ErrorsInTheBackgroundTest {
 
     private static String outputOf(Class<?> program, Path dir, int status) throws Exception {
         Path log = dir.resolve("log");
+        FolderMark.init(dir.resolve("store").toUri());
         Process node = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-Xmx512m",

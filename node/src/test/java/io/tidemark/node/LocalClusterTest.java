@@ -168,6 +168,17 @@ class LocalClusterTest {
     }
 
     @Test
+    void aSecondStartMakesNoClusterWhereItsStoreWas(@TempDir Path folder) throws IOException {
+        ClusterOptions options = ClusterOptions.builder(folder).workers(0).build();
+        LocalCluster.up(options).down();
+        Files.move(folder.resolve("store"), folder.resolve("unmounted"));
+        Files.move(folder.resolve("nodes"), folder.resolve("emptied"));
+
+        assertThatThrownBy(() -> LocalCluster.up(options).down()).hasMessageContaining("tidemark init");
+        assertThat(folder.resolve("store")).doesNotExist();
+    }
+
+    @Test
     void nodesRestartAtTheirUrlsAndDownStopsOnlyThem() throws Exception {
         ClusterOptions options = ClusterOptions.builder(dir.resolve("a cluster"))
                 .servers(2)

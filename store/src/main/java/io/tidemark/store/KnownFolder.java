@@ -12,8 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's note of the folder that it last served. The mount point of an absent disk looks like a place for a new
- * cluster, and only something outside it can tell that it is not.
+ * A node's note of the folder that it last served. While a disk is absent, its mount point may show another cluster's store.
  *
  * <pre>
  * DIR/known-store = address "\n" hex(the store's claim)
@@ -25,25 +24,12 @@ public final class KnownFolder {
 
     private KnownFolder() {}
 
-    /**
-     * As {@link Stores#open}, but starts no cluster where a disk should be mounted, or where the node with this {@code dir}
-     * has served one.
-     */
+    /** As {@link Stores#open}, but takes no other cluster for the one that the node with this {@code dir} has served there. */
     public static ClusterStore open(StoreConfig config, @Nullable Path dir) {
-        return open(config, dir, Mounts.OF_THIS_MACHINE);
-    }
-
-    static ClusterStore open(StoreConfig config, @Nullable Path dir, Mounts mounts) {
-        if (!Locations.isFileUri(config.main().toString())) {
+        if (dir == null || !Locations.isFileUri(config.main().toString())) {
             return Stores.open(config);
         }
         ObjectStore folder = Stores.openPlain(config.main());
-        if (claimOf(folder).isEmpty()) {
-            config.addresses().forEach(mounts::requireMounted);
-        }
-        if (dir == null) {
-            return Stores.open(config);
-        }
         ObjectStore notes = new FolderStore(dir);
         String address = config.main() + "\n";
         String noted = read(dir.resolve(NOTE));

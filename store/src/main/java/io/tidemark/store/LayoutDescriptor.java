@@ -76,6 +76,7 @@ final class LayoutDescriptor {
                 throw new AbsentStoreException(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
             }
             requireDistinct(wanted);
+            FolderMark.require(wanted.main(), main);
             main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));

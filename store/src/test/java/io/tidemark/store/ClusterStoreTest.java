@@ -33,7 +33,7 @@ class ClusterStoreTest extends StoreContract {
     ObjectStore open(Path temporary) {
         folder = temporary;
         config = new StoreConfig(at("main"), at("log"), List.of(at("data1"), at("data2")));
-        return Stores.open(config);
+        return Marked.open(config);
     }
 
     private URI at(String name) {
@@ -87,11 +87,11 @@ class ClusterStoreTest extends StoreContract {
     @Test
     void uploadStoresHoldTheUploadsAndNothingElse() {
         StoreConfig wanted = new StoreConfig(at("m"), null, List.of(at("d")), List.of(at("u1"), at("u2")));
-        Stores.open(wanted).close();
+        Marked.open(wanted).close();
         List<String> keys = IntStream.range(10, 50)
                 .mapToObj(i -> "tables/t/" + (i < 30 ? "uploads/" : "work/uploads/") + i)
                 .toList();
-        try (ClusterStore joined = Stores.open(StoreConfig.of(at("m")))) {
+        try (ClusterStore joined = Marked.open(StoreConfig.of(at("m")))) {
             assertThat(joined.config()).isEqualTo(wanted);
             keys.forEach(key -> joined.put(key, new byte[1]));
             assertThat(joined.list("tables/t/", 100)).map(ObjectInfo::location).isEqualTo(keys);
@@ -127,7 +127,7 @@ class ClusterStoreTest extends StoreContract {
     @Test
     void joinsByTheMainAddressAlone() throws IOException {
         store.put("log/t/1", bytes(3));
-        ClusterStore joined = Stores.open(StoreConfig.of(StoreConfig.address(folder + "/./main")));
+        ClusterStore joined = Marked.open(StoreConfig.of(StoreConfig.address(folder + "/./main")));
         assertThat(joined.get("log/t/1")).isEqualTo(bytes(3));
         ObjectMapper json = new ObjectMapper();
         assertThat(json.readValue(json.writeValueAsBytes(joined.config()), StoreConfig.class))
@@ -146,13 +146,13 @@ class ClusterStoreTest extends StoreContract {
     @Test
     void refusesAStoreThatWasEmptied() throws IOException {
         Files.move(folder.resolve("log"), folder.resolve("unmounted"));
-        assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> Stores.open(config));
+        assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> Marked.open(config));
     }
 
     @Test
     void namesADamagedDescriptor() throws IOException {
         Files.write(folder.resolve("main/layout/descriptor"), new byte[] {'x'}, StandardOpenOption.APPEND);
-        assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> Stores.open(config));
+        assertFails(ErrorCode.DAMAGED, "layout/descriptor", () -> Marked.open(config));
     }
 
     @Test
@@ -161,12 +161,12 @@ class ClusterStoreTest extends StoreContract {
         assertThat(scheduler.map(
                         Collections.nCopies(8, fresh),
                         8,
-                        wanted -> Stores.open(wanted).config()))
+                        wanted -> Marked.open(wanted).config()))
                 .containsOnly(fresh);
     }
 
     private static void assertRefused(String message, StoreConfig wanted) {
-        assertFails(ErrorCode.INVALID, message, () -> Stores.open(wanted));
+        assertFails(ErrorCode.INVALID, message, () -> Marked.open(wanted));
     }
 
     @Test

@@ -28,7 +28,7 @@ class ImportPolicyTest {
     void allowALakeThatHoldsTheStore(@TempDir Path temporary) throws IOException {
         base = temporary.toRealPath();
         lake = Files.createDirectory(base.resolve("lake"));
-        store = Stores.open(StoreConfig.of(lake.resolve("store").toUri()));
+        store = Marked.open(StoreConfig.of(lake.resolve("store").toUri()));
         policy = store.importPolicy(List.of(URI.create(lake.toString()), URI.create("s3://bucket/lake")));
     }
 

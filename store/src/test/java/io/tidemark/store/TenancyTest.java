@@ -252,7 +252,7 @@ class TenancyTest {
 
     @Test
     void storesThatNameNoOwnerMoveOnlyOnceTheOriginalsAreGone() throws IOException {
-        Stores.open(new StoreConfig(at("old"), null, List.of(at("old data")))).close();
+        Marked.open(new StoreConfig(at("old"), null, List.of(at("old data")))).close();
         copy("old data", "restored data");
         assertRefusedWithNoChange("Only an older release", "old", "restored data");
 
@@ -279,8 +279,7 @@ class TenancyTest {
     }
 
     private Tenancy tenancyOn(String machine, ObjectStore main) throws IOException {
-        Path none = folder.resolve("none");
-        Mounts mounts = new Mounts(none, none, Files.writeString(folder.resolve(machine), machine));
+        Mounts mounts = new Mounts(Files.writeString(folder.resolve(machine), machine));
         return new Tenancy(
                 new StorePlace(at("main"), main, clock, mounts),
                 new StorePlace(at("data"), Stores.openPlain(at("data")), clock),
@@ -317,6 +316,7 @@ class TenancyTest {
     private Tenancies start(String main, String... data) {
         StoreConfig wanted = new StoreConfig(
                 at(main), null, List.of(data).stream().map(this::at).toList());
+        FolderMark.allowCluster(wanted.main());
         try (ClusterStore opened = Stores.open(wanted, clock)) {
             Tenancies tenancies = new Tenancies(opened.config(), Stores::openPlain, address -> {}, clock);
             tenancies.acquire();

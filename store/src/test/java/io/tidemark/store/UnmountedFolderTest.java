@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,34 +62,59 @@ class UnmountedFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a disk", "a disk/below/store", "link/store"})
-    void noClusterStartsWhereTheSystemExpectsADisk(String store) throws IOException {
-        Path listed = Files.createDirectory(temporary.toRealPath().resolve("a disk"));
-        Files.createSymbolicLink(temporary.resolve("link"), listed);
-        String root = "/dev/a / ext4 rw 0 0\n";
-        String line = "/dev/b " + listed.toString().replace(" ", "\\040") + " ext4 nofail 0 0\n";
-        Mounts mounts = new Mounts(
-                Files.writeString(temporary.resolve("fstab"), root + line + "#/dev/c " + point + " ext4\n"),
-                Files.writeString(temporary.resolve("mounts"), root),
-                temporary.resolve("boot"));
-        StoreConfig config = StoreConfig.of(temporary.resolve(store).toUri());
+    @ValueSource(strings = {"", "below/store"})
+    void noClusterStartsOnAMountPoint(String below) throws IOException {
+        StoreConfig config = StoreConfig.of(point.resolve(below).toUri());
+        Files.createDirectory(point.resolve("lost+found"));
+        FolderMark.init(config.main());
+        FolderMark.init(config.main());
+        Stores.open(config).close();
 
-        assertFails(ErrorCode.UNAVAILABLE, "is not mounted", () -> KnownFolder.open(config, null, mounts));
-        assertThat(listed).isEmptyDirectory();
-        KnownFolder.open(StoreConfig.of(point.toUri()), null, mounts).close();
+        unmount();
+        assertFails(ErrorCode.UNAVAILABLE, "tidemark init", () -> Stores.open(config));
+        assertFails(ErrorCode.UNAVAILABLE, "tidemark init", () -> KnownFolder.open(config, temporary.resolve("new")));
+        assertThat(point).isEmptyDirectory();
 
-        Files.writeString(mounts.present(), root + line);
-        KnownFolder.open(config, null, mounts).close();
+        mount();
+        Stores.open(config).close();
+    }
 
-        Files.writeString(mounts.present(), root);
-        KnownFolder.open(config, null, mounts).close();
+    @Test
+    void aStoreFromBeforeThereWereMarksOpens() throws IOException {
+        StoreConfig config = StoreConfig.of(point.toUri());
+        Marked.open(config).close();
+        Files.delete(point.resolve("layout/init"));
+
+        Stores.open(config).close();
+    }
+
+    @Test
+    void onlyAnEmptyFolderIsMarked() throws IOException {
+        Path file = Files.writeString(point.resolve("notes.txt"), "");
+        assertFails(ErrorCode.INVALID, "notes.txt", () -> FolderMark.init(point.toUri()));
+        assertFails(ErrorCode.INVALID, "only a folder", () -> FolderMark.init(URI.create("s3://bucket/prefix")));
+        assertThat(point.resolve("layout")).doesNotExist();
+
+        Files.delete(file);
+        Marked.open(StoreConfig.of(point.toUri())).close();
+        assertFails(ErrorCode.EXISTS, "already uses", () -> FolderMark.init(point.toUri()));
+    }
+
+    @Test
+    void aFurtherStoreMayHaveBeenMarkedToo() {
+        FolderMark.init(point.toUri());
+
+        try (ClusterStore store = Marked.open(new StoreConfig(disk.toUri(), point.toUri(), List.of()))) {
+            store.put("log/t/a", BODY);
+        }
+        assertThat(point.resolve("log/t/a")).exists();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "below/store"})
     void isUnavailableUntilItIsBack(String below) throws IOException {
         try (ClusterStore store =
-                Stores.open(StoreConfig.of(point.resolve(below).toUri()))) {
+                Marked.open(StoreConfig.of(point.resolve(below).toUri()))) {
             store.put("log/t/a", BODY);
 
             unmount();
@@ -108,7 +134,7 @@ class UnmountedFolderTest {
                 point.resolve("log").toUri(),
                 List.of(),
                 List.of(point.resolve("uploads").toUri()));
-        try (ClusterStore store = Stores.open(layout)) {
+        try (ClusterStore store = Marked.open(layout)) {
             store.put("tables/t/uploads/a", BODY);
 
             unmount();
@@ -123,7 +149,7 @@ class UnmountedFolderTest {
     @Test
     void aWriterStartsNoClusterOnTheMountPoint() throws IOException {
         StoreConfig config = StoreConfig.of(point.toUri());
-        Stores.open(config).close();
+        Marked.open(config).close();
 
         unmount();
         assertFails(ErrorCode.UNAVAILABLE, "Mount its disk", () -> Stores.open(config.existing()));
@@ -137,16 +163,18 @@ class UnmountedFolderTest {
     void aNodeThatRestartsRemembersItsStore() throws IOException {
         StoreConfig config = StoreConfig.of(point.toUri());
         Path dir = temporary.resolve("node");
+        FolderMark.init(config.main());
         KnownFolder.open(config, dir).close();
 
         unmount();
         assertFails(ErrorCode.UNAVAILABLE, "known-store", () -> KnownFolder.open(config, dir));
         assertThat(point).isEmptyDirectory();
-        Stores.open(config).close();
+        Marked.open(config).close();
         assertFails(ErrorCode.UNAVAILABLE, "known-store", () -> KnownFolder.open(config, dir));
 
         mount();
         KnownFolder.open(config, dir).close();
+        FolderMark.init(temporary.resolve("another").toUri());
         KnownFolder.open(StoreConfig.of(temporary.resolve("another").toUri()), dir)
                 .close();
     }
@@ -155,10 +183,10 @@ class UnmountedFolderTest {
     void anUploadStoreMayBeAwayAtTheStart() throws IOException {
         StoreConfig layout =
                 new StoreConfig(temporary.resolve("main").toUri(), null, List.of(), List.of(point.toUri()));
-        Stores.open(layout).close();
+        Marked.open(layout).close();
 
         unmount();
-        try (ClusterStore store = Stores.open(layout)) {
+        try (ClusterStore store = Marked.open(layout)) {
             assertAway(store, "tables/t/uploads/");
 
             mount();
@@ -169,9 +197,9 @@ class UnmountedFolderTest {
     @Test
     void aClusterStartedOnTheMountPointIsNotTakenForIt() throws IOException {
         StoreConfig config = StoreConfig.of(point.toUri());
-        try (ClusterStore store = Stores.open(config)) {
+        try (ClusterStore store = Marked.open(config)) {
             unmount();
-            Stores.open(config).close();
+            Marked.open(config).close();
 
             assertAway(store, "log/t/");
         }

@@ -34,6 +34,7 @@ public final class ClusterOptions {
     final Map<String, String> environment = new HashMap<>();
     String store;
     boolean storeGiven;
+    String classPath = System.getProperty("java.class.path");
     int workerNice;
 
     @Nullable
@@ -141,6 +142,12 @@ public final class ClusterOptions {
 
         public Builder workerJvmOptions(List<String> jvmOptions) {
             options.workers.jvmOptions.addAll(jvmOptions);
+            return this;
+        }
+
+        /** The nodes' class path, for running another release. The default is this process's. */
+        public Builder classPath(String entries) {
+            options.classPath = entries;
             return this;
         }
 

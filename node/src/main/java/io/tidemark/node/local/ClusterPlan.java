@@ -119,8 +119,8 @@ final class ClusterPlan {
     }
 
     /** Absolute, so that the command runs from any folder. A whole folder of jars is one entry. */
-    private static String classPath() {
-        List<Path> entries = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+    private String classPath() {
+        List<Path> entries = Arrays.stream(options.classPath.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().normalize())
                 .toList();
         return entries.stream()

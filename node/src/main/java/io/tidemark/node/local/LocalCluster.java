@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.node.StoreWait;
 import io.tidemark.node.api.HealthRoute;
+import io.tidemark.store.FolderMark;
 import io.tidemark.store.PrivateFiles;
+import io.tidemark.store.StoreConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -64,6 +66,9 @@ public final class LocalCluster {
             // Of two that start together, the second would replace the first one's list of nodes.
             lock.lock();
             requireFreeFolder(options);
+            if (hasNewStore(options)) {
+                FolderMark.allowCluster(URI.create(options.store));
+            }
             LocalCluster cluster =
                     new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));
             cluster.start(nodes, false);
@@ -71,6 +76,12 @@ public final class LocalCluster {
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot start nodes in " + options.dir + ": " + e, e);
         }
+    }
+
+    /** If the store of an earlier run is empty now, its disk may be away. */
+    private static boolean hasNewStore(ClusterOptions options) {
+        return !Files.exists(options.dir.resolve(FILE))
+                || !StoreConfig.address(read(options.dir).store()).equals(StoreConfig.address(options.store));
     }
 
     private static void requireFreeFolder(ClusterOptions options) {
