@@ -3,6 +3,7 @@
 
 root=$(cd "${BASH_SOURCE[0]%/*}/.." && pwd)
 tools=$root/.tools
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # Java decodes arguments and file names by the locale. The default one knows only ASCII, and stands in for a locale of
 # which any part is not installed. Then `locale` complains.
@@ -83,10 +84,47 @@ use_program() {
 # Builds modules side by side, with four cores for each.
 maven() {
   use_program mvn
-  (cd "$root" && mvn --batch-mode --no-transfer-progress --threads $((($(getconf _NPROCESSORS_ONLN) + 3) / 4)) "$@")
+  (cd "$root" && mvn --batch-mode --no-transfer-progress --threads $(((cores + 3) / 4)) "$@")
 }
 
 # Whether the build in $target is newer than every source.
 is_built() {
   [[ -e ${target:?}/built && -z $(find "$root"/pom.xml "$root"/*/pom.xml "$root"/*/src/main -newer "$target/built" -print -quit) ]]
+}
+
+# side_by_side AT_ONCE NAME COMMAND [NAME COMMAND]...: runs them all, each with its output in target/logs/NAME.log.
+# It prints a line as each one ends, then the errors of those that failed, and fails if any did.
+side_by_side() {
+  local at_once=$1 logs=$root/target/logs names=() name pids=() failed=0
+  shift
+  mkdir -p "$logs"
+  while (($# > 0)); do
+    while (($(jobs -pr | wc -l) >= at_once)); do sleep 0.2; done
+    rm -f "$logs/$1.passed"
+    run_stage "$logs/$1" "$2" &
+    pids+=($!) names+=("$1")
+    shift 2
+  done
+  wait "${pids[@]}" || true
+  for name in "${names[@]}"; do
+    [[ ! -e $logs/$name.passed ]] || continue
+    failed=1
+    echo "==== $name failed. All of its output is in $logs/$name.log"
+    grep -m 60 '^\[ERROR\]' "$logs/$name.log" || true
+    tail -n 60 "$logs/$name.log"
+  done
+  return $failed
+}
+
+# The mark is written only on success, so a stage that is killed counts as failed.
+run_stage() {
+  local start=$SECONDS outcome=FAILED
+  set +e
+  (
+    set -e
+    eval "$2"
+  ) </dev/null >"$1.log" 2>&1
+  # shellcheck disable=SC2181 # Inside a condition, the stage would go on after a command of its own has failed.
+  (($? == 0)) && outcome=passed && touch "$1.passed"
+  echo "${1##*/} $outcome in $((SECONDS - start)) s"
 }

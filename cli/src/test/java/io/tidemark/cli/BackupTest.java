@@ -26,12 +26,14 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the runbook's own commands for a backup and a restore. */
+@Tag("slow")
 class BackupTest {
     /** Over the size from which the test has rclone upload in parts. */
     private static final long LARGE = 800_000;

@@ -27,10 +27,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands against a real node that wants a token. */
+@Tag("slow")
 class CommandsTest {
     private static final String PARCELS = "id,postcode,grams\n1,SW1A 1AA,100\n2,00501,200\n3,,300\n4,\"\",400\n";
 

@@ -12,10 +12,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The store loses an object that tells which rows are dead. */
+@Tag("slow")
 class LostDeletesTest {
     private static final int ROWS = 1000;
 

@@ -10,11 +10,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A plan copies a row, and then the log is cut back to before that plan's instant. */
+@Tag("slow")
 class LostHistoryTest {
     private static final int LOST_COMMITS = 40;
     private static final String PLAN =

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A bit flips in a large imported file that has no page checksums, and its size, time and inode stay. */
+@Tag("slow")
 class RottenImportTest {
     private static final long ROWS = 600_000;
     private static final long ROTTEN_ID = 300_001;

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A balancer has given a call to a server that does not answer, while healthy ones answer the probes of its address. */
 @Timeout(30)
+@Tag("slow")
 class OneAddressTest {
     private final CompletableFuture<Boolean> thawed = new CompletableFuture<>();
     private final HttpHandler held = exchange -> {

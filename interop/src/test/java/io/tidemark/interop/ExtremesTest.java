@@ -35,11 +35,13 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every Parquet type at its extremes, through each stock client. {@code pyiceberg/extremes.py} has the samples. */
+@Tag("slow")
 class ExtremesTest {
     private static final String REFUSAL = "(?s).*(compact --purge|taken by position|only in the path).*";
 

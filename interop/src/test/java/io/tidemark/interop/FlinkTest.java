@@ -21,10 +21,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real Flink, with no plug-in and no setting but the catalog's address. */
+@Tag("slow")
 class FlinkTest {
     private static final Duration PATIENCE = Duration.ofMinutes(4);
     private static final int ROWS = 4_000;

@@ -30,10 +30,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Stock Spark and a stock Flink upsert job write a table on MinIO that is followed and indexed meanwhile. */
+@Tag("slow")
 class FollowEnginesTest {
     private static final int ROUNDS = 2;
     private static final String COLUMNS = "id, region, code, serial";

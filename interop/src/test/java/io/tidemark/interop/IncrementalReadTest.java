@@ -34,12 +34,14 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scan behind Flink's and Spark's incremental reads gets the right files or an error. A file is known by its row count. */
+@Tag("slow")
 class IncrementalReadTest {
     private static final int COMMITS = 130;
     private static final List<Long> IDS = new ArrayList<>();

@@ -33,10 +33,12 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Iceberg's Java client reads. */
+@Tag("slow")
 class JavaReadTest {
     private static final List<String> TEXTS =
             List.of("", "\0", "a", "a\0", "a\1", "ab", "abc", "b", "\uffff", "\ud83d\udce6");

@@ -54,9 +54,11 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Iceberg's Java client writes. */
+@Tag("slow")
 class JavaWriteTest extends WithJavaCatalog {
     private static final Schema SCHEMA = new Schema(
             Types.NestedField.optional(1, "id", Types.IntegerType.get()),

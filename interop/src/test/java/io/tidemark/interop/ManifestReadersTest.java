@@ -37,11 +37,13 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What Iceberg Java would get wrong where no plan stands between it and the files. */
+@Tag("slow")
 class ManifestReadersTest extends WithJavaCatalog {
     private static final String LOW_UUID = "10101010-1010-1010-1010-101010101010";
 

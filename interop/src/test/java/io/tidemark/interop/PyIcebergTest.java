@@ -9,10 +9,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Python tests in {@code pyiceberg/} against a cluster. */
+@Tag("slow")
 class PyIcebergTest {
     @TempDir
     Path folder;

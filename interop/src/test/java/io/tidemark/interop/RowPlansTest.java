@@ -34,10 +34,12 @@ import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Plans of rows and file statistics, with settings under which a few thousand rows are a large table. */
+@Tag("slow")
 class RowPlansTest {
     private static final LocalDate FIRST_DAY = LocalDate.of(2027, 1, 1);
     private static final int DAYS = 10;

@@ -17,6 +17,7 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Iceberg's own tests of a catalog. Each test runs; one that {@code refused-catalog-tests.properties} lists must fail with the message
  * given there, and then counts as skipped.
  */
+@Tag("slow")
 class StockCatalogTest extends CatalogTests<RESTCatalog> {
 
     private static final java.util.Properties REFUSED = new java.util.Properties();

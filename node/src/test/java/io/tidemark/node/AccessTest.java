@@ -18,9 +18,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class AccessTest {
     /** As Windows saves it. The hash is that of "abc". */
     private static final String USERS = "\uFEFF# The team\r\nana read r-token\r\n\r\ningest\twrite w-token \r\n"

@@ -20,10 +20,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes on a copy of a store, which still lists the original's servers. */
+@Tag("slow")
 class CopiedStoreTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 

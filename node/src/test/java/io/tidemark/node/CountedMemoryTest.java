@@ -26,10 +26,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Requests that take far more memory than their stored or sent bytes, against nodes that exit if their heaps run out. */
+@Tag("slow")
 class CountedMemoryTest {
     private static final int MIB = 1 << 20;
     private static final List<Column> COLUMNS = List.of(

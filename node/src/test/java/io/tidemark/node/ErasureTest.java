@@ -15,12 +15,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deleted row's key, indexed value and included value leave every stored object. */
+@Tag("slow")
 class ErasureTest {
     // They sort last, so they are also the bounds of their runs, which the log records.
     private static final String KEY = "~key-of-the-erased";

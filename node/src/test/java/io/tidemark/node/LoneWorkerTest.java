@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** In an upgrade, a worker may be the only node that knows who owns a further store. */
+@Tag("slow")
 class LoneWorkerTest {
     @TempDir
     Path dir;

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Deletes that would not fit a worker's heap together, against nodes that exit if their heaps run out. */
+@Tag("slow")
 class ManyDeletesTest {
     @TempDir
     Path dir;

@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes of this release beside nodes that play the next. `bin/test-upgrade` does the like with two real releases. */
+@Tag("slow")
 class MixedLevelsTest {
     private static final int NEXT = FeatureLevel.NEWEST + 1;
 

@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A request that waits in a paused server, which wakes with an old view of the table. */
+@Tag("slow")
 class PausedServerTest {
     private static final int ROUNDS = 3;
 

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Other programs' files through the whole system. The format module's tests show that a scan of such a file gives what
  * parquet-java reads; these show that indexes and compaction agree with that scan.
  */
+@Tag("slow")
 class RealParquetTest {
     private static final Path FILES = Path.of("../../shared/parquet-files");
     private static final int VALUES_TRIED = 4;

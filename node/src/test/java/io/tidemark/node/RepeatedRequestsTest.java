@@ -14,10 +14,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Copies of requests that arrive late, on a connection that is still open. */
+@Tag("slow")
 class RepeatedRequestsTest {
     @TempDir
     Path dir;

@@ -37,10 +37,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Inputs that inflate, against a server and a worker that exit if their heaps run out. */
+@Tag("slow")
 class SmallHeapTest {
     private static final int MIB = 1 << 20;
     private static final List<Column> TEXT = List.of(new Column(1, "text", Type.Primitive.STRING, false));

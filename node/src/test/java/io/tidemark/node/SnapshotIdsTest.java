@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An id or a token means one snapshot of one table, though instants come again. */
+@Tag("slow")
 class SnapshotIdsTest {
     private static final String ICEBERG = "/iceberg/v1/namespaces/default/tables/t";
 

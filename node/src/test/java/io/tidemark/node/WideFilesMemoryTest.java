@@ -26,10 +26,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Files of many columns, against nodes that exit if their heaps run out. */
+@Tag("slow")
 class WideFilesMemoryTest {
     private static final int MIB = 1 << 20;
     private static final List<Column> WIDE = IntStream.range(0, 300)

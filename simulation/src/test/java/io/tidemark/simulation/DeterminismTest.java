@@ -6,8 +6,10 @@ import io.tidemark.simulation.mutation.ChildSimulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DeterminismTest {
     private static final int SEEDS = 40;
 

@@ -12,7 +12,8 @@ class SeedsTest {
 
     @Test
     void seedsKeepEveryInvariantAndReachEveryRarePath() {
-        int seeds = System.getenv("CI") != null ? 3000 : Math.min(3000, 100 * CORES);
+        int seeds =
+                Integer.getInteger("tidemark.seeds", System.getenv("CI") != null ? 3000 : Math.min(3000, 100 * CORES));
         Campaign campaign = Campaign.run(1, seeds, CORES, 1, null);
 
         assertThat(campaign.failures().stream().map(SeedResult::complaint)).isEmpty();

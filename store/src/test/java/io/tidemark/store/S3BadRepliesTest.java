@@ -22,9 +22,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Plays scripted replies from a local server. The last reply of a script repeats. */
+@Tag("slow")
 class S3BadRepliesTest {
     private record Reply(int status, String range, int declaredLength, String body) {}
 

@@ -32,8 +32,10 @@ import io.tidemark.timeline.state.Retention;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DeniedBuildTest {
     @Test
     void aBuildWhoseReadsTheStoreRefusesFailsWithTheReason() {

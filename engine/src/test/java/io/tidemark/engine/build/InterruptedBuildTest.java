@@ -45,9 +45,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A large build, and a verification, keep what they have done through a takeover or a damaged piece. */
+@Tag("slow")
 class InterruptedBuildTest {
     private static final int FILES = 12;
     private static final int ROWS_PER_FILE = 100;

@@ -12,11 +12,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that come from an index's entries or in their order, at sizes that take many blocks and windows. */
+@Tag("slow")
 class EntryLookupTest {
     private static final ReadOptions IN_ORDER = LATEST.withOrder(ReadOptions.Order.INDEX);
     private static final Condition ALL = new Condition.Range(null, null);

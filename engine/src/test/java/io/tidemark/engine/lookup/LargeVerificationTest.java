@@ -14,11 +14,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A low {@code task_rows} gives a few files the bundles, stripes, pages and batches of a huge table. */
+@Tag("slow")
 class LargeVerificationTest {
     private final HandDrivenTable table = new HandDrivenTable();
 

@@ -48,9 +48,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Old receipts leave the heap, and their files still commit only once. */
+@Tag("slow")
 class ReceiptArchiveTest {
     private static final String FILE = "s3://lake/old.parquet";
     private static final String NEW_FILE = "s3://lake/new.parquet";

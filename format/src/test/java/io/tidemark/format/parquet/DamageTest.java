@@ -18,9 +18,11 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class DamageTest {
     private static final int FUZZ_ROUNDS = Integer.getInteger("fuzz.rounds", 60);
 

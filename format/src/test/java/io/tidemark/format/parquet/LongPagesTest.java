@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.api.Binary;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fetches from pages of megabytes, as Spark, pyarrow and DuckDB write them. */
+@Tag("slow")
 class LongPagesTest {
     private static final String FILE = "foreign";
     private static final int ROWS = 20_000;

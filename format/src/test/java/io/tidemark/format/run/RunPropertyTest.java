@@ -11,12 +11,14 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeded trees of builds, drops and merges, with tiny buffers, against an in-memory sort. */
+@Tag("slow")
 class RunPropertyTest {
     private static final int SEEDS = Integer.getInteger("tidemark.seeds", 3);
 

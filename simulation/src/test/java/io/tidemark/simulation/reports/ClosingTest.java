@@ -20,11 +20,13 @@ import java.util.Map;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers register files with no pause, so the debt is never zero by luck. */
+@Tag("slow")
 class ClosingTest {
     private static final int WRITERS = 4;
     private static final Schema SCHEMA = Story.schema(List.of(), "id int", "tag string");

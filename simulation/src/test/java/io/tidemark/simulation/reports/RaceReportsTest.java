@@ -23,11 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Races between a build and writers or upkeep that other systems have lost. See journal/faults-of-other-systems.md. */
+@Tag("slow")
 class RaceReportsTest {
     enum Replacement {
         UPSERT,

@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SuccessionTest {
     @Test
     void aSequencerThatMissesPingsButStillWritesIsReplacedLater() {

@@ -41,8 +41,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ManyTablesTest {
     private static final Settings CROWDED =
             Settings.DEFAULT.with(Map.of("open_tables", "1", "idle_millis", "100", "upkeep_millis", "1200"));

@@ -58,9 +58,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Two servers and a worker on real threads, which the simulation's one-at-a-time threads cannot stand in for. */
+@Tag("slow")
 class ServerTest {
     private static final Settings TINY = Settings.DEFAULT.with(Map.of(
             "task_rows",

@@ -37,9 +37,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Two servers, each with its own links to a main store and an upload store. */
+@Tag("slow")
 class StepDownPolicyTest {
     private final class Link extends ForwardingStore {
         private volatile boolean cut;

@@ -62,11 +62,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must open the tables that earlier ones stored, give the same answers, and go on writing to them. */
+@Tag("slow")
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
     private static final String NEWEST = "format-6";

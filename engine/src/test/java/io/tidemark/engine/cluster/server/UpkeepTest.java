@@ -67,11 +67,13 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What settling, compaction and cleanup read, and what of their work outlasts a sequencer. */
+@Tag("slow")
 class UpkeepTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int ROWS_PER_COMMIT = 100;
