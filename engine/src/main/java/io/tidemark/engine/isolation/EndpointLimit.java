@@ -26,6 +26,8 @@ final class EndpointLimit {
     private static final int PLACES_LOST = 4;
     /** A store that is slow even for one request at a time has simply become slower. */
     private static final double DRIFT = 0.002;
+    /** A time that nothing has confirmed for this long says no more about the store. */
+    private static final long MEMORY_NANOS = Duration.ofMinutes(5).toNanos();
 
     /**
      * A distant store's time is mostly travel, and a busy worker adds enough of its own to look like a queue. So there is
@@ -52,6 +54,7 @@ final class EndpointLimit {
         int requests;
         double now;
         double least;
+        long lastSeenNanos;
     }
 
     private final Scheduler scheduler;
@@ -62,7 +65,8 @@ final class EndpointLimit {
     private final int leastPlaces;
     private double limit;
     private double surePlaces;
-    private double quickestEver = Double.MAX_VALUE;
+    private double quickestLately = Double.MAX_VALUE;
+    private long quickestSeenNanos;
     private double excess;
     private int inFlight;
 
@@ -105,7 +109,10 @@ final class EndpointLimit {
 
     synchronized void took(Kind kind, long nanos) {
         double time = Math.log(Math.max(1, nanos + paddingNanos));
+        long nowNanos = scheduler.nanoTime();
+        levels.values().removeIf(each -> nowNanos - each.lastSeenNanos > MEMORY_NANOS);
         Level level = levels.computeIfAbsent(kind, _ -> new Level());
+        level.lastSeenNanos = nowNanos;
         if (level.requests < REQUESTS_OF_A_LEVEL) {
             // Growing meanwhile would make a queue seem usual.
             level.now += (time - level.now) / ++level.requests;
@@ -115,15 +122,21 @@ final class EndpointLimit {
         level.now += (time - level.now) / REQUESTS_OF_A_LEVEL;
         level.least = Math.min(level.now, level.least + (limit < surePlaces + 1 ? DRIFT : 0));
         excess += (time - level.least - excess) / RECENT_REQUESTS;
-        double quickest =
-                levels.values().stream().mapToDouble(each -> each.least).min().orElseThrow();
-        quickestEver = Math.min(quickestEver, quickest);
+        double quickest = levels.values().stream()
+                .filter(each -> each.requests == REQUESTS_OF_A_LEVEL)
+                .mapToDouble(each -> each.least)
+                .min()
+                .orElseThrow();
+        if (level.least <= quickestLately || nowNanos - quickestSeenNanos > MEMORY_NANOS) {
+            quickestLately = quickest;
+            quickestSeenNanos = nowNanos;
+        }
         // A store that others keep crowded must not come to pass for a distant one.
-        surePlaces = placesForTravel(paddingNanos > 0 ? quickestEver : quickest);
+        surePlaces = placesForTravel(paddingNanos > 0 ? quickestLately : quickest);
         // The square lifts the ceiling quickly with the distance, yet has no step for a store to fall on either side
         // of.
         double ceiling =
-                Math.min(MOST, Math.max(Math.pow(placesForTravel(quickestEver), 2), ceilingIfNearby.getAsInt()));
+                Math.min(MOST, Math.max(Math.pow(placesForTravel(quickestLately), 2), ceilingIfNearby.getAsInt()));
         double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
         limit = Math.min(ceiling, Math.max(surePlaces, limit + change / limit));
     }

@@ -2,6 +2,7 @@ package io.tidemark.engine.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToDoubleFunction;
@@ -12,7 +13,8 @@ class EndpointLimitTest {
     private static final EndpointLimit.Kind LARGE = EndpointLimit.Kind.of(false, 8 << 20);
 
     private int ceilingIfNearby = Integer.MAX_VALUE;
-    private EndpointLimit limit = new EndpointLimit(new SteppingClock(), () -> ceilingIfNearby);
+    private final SteppingClock clock = new SteppingClock();
+    private EndpointLimit limit = new EndpointLimit(clock, () -> ceilingIfNearby);
     private final Random random = new Random(1);
 
     @Test
@@ -59,6 +61,33 @@ class EndpointLimitTest {
         ceilingIfNearby = 7;
         answer(500, _ -> 30, 0.2);
         assertThat(limit.limit()).isEqualTo(7);
+    }
+
+    @Test
+    void oneQuickReplyOfANewSizeDoesNotMakeADistantStoreNearby() {
+        ceilingIfNearby = 1;
+        answer(500, _ -> 30, 0.2);
+        limit.took(EndpointLimit.Kind.of(false, 270_000), 10_000_000);
+        answer(500, _ -> 30, 0.2);
+
+        assertThat(limit.limit()).isGreaterThan(12);
+    }
+
+    @Test
+    void aQuickSpellIsForgottenAlsoIfItsSizeIsNeverAskedForAgain() {
+        ceilingIfNearby = 1;
+        answer(500, _ -> 30, 0.2);
+        for (int i = 0; i < 100; i++) {
+            limit.took(EndpointLimit.Kind.of(false, 270_000), 10_000_000);
+        }
+        assertThat(limit.limit()).isOne();
+
+        for (int minute = 0; minute < 6; minute++) {
+            clock.sleep(Duration.ofMinutes(1));
+            answer(500, _ -> 30, 0.2);
+        }
+
+        assertThat(limit.limit()).isGreaterThan(12);
     }
 
     @Test
