@@ -167,6 +167,18 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return folder.isEmpty() || folder.startsWith(TABLES)
+                ? ObjectStore.super.listAfter(folder, after, limit)
+                : holder(folder).listAfter(folder, after, limit);
+    }
+
+    @Override
+    public Optional<String> arrivalOf(String location) {
+        return holder(location).arrivalOf(location);
+    }
+
+    @Override
     public void delete(List<String> locations) {
         locations.stream()
                 .map(Locations::requireDeletable)

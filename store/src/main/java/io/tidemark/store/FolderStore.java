@@ -11,6 +11,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -161,6 +162,22 @@ public final class FolderStore implements ObjectStore {
     public List<ObjectInfo> list(String folder, int limit) {
         Path path = Locations.isUri(Locations.requireFolder(folder)) ? Locations.pathOf(folder) : root.resolve(folder);
         return call("list", folder, () -> new FolderListing(folders, limit).walk(path, folder));
+    }
+
+    /** A copy keeps the time of modification and may get the same inode. The time of the last change moves with a chmod too. */
+    @Override
+    public Optional<String> arrivalOf(String location) {
+        return call("read", location, () -> {
+            try {
+                Path path = own(location);
+                BasicFileAttributes top = Files.readAttributes(root, BasicFileAttributes.class);
+                boolean knowsBirths = !top.creationTime().equals(top.lastModifiedTime());
+                return Optional.of(Files.getAttribute(path, "unix:ino") + " "
+                        + Files.getAttribute(path, knowsBirths ? "creationTime" : "unix:ctime"));
+            } catch (NoSuchFileException absent) {
+                return Optional.empty();
+            }
+        });
     }
 
     @Override

@@ -7,13 +7,15 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic store on the heap, for tests. It also takes writes to URIs, which stand in for users' files. */
 public final class MemoryStore implements ObjectStore {
-    private record Stored(byte[] bytes, ObjectInfo info) {}
+    private record Stored(byte[] bytes, ObjectInfo info, long arrival) {}
 
     private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
+    private final AtomicLong arrivals = new AtomicLong();
 
     @Override
     public byte[] get(String location) {
@@ -61,6 +63,11 @@ public final class MemoryStore implements ObjectStore {
     }
 
     @Override
+    public Optional<String> arrivalOf(String location) {
+        return Optional.ofNullable(objects.get(location)).map(stored -> Long.toString(stored.arrival()));
+    }
+
+    @Override
     public void delete(List<String> locations) {
         locations.forEach(objects::remove);
     }
@@ -78,11 +85,11 @@ public final class MemoryStore implements ObjectStore {
         return stored;
     }
 
-    private static Stored stored(String location, byte[] bytes) {
+    private Stored stored(String location, byte[] bytes) {
         if (!Locations.isUri(location)) {
             Locations.requireKey(location);
         }
         String etag = bytes.length + "-" + Integer.toHexString(Arrays.hashCode(bytes));
-        return new Stored(bytes.clone(), new ObjectInfo(location, bytes.length, etag));
+        return new Stored(bytes.clone(), new ObjectInfo(location, bytes.length, etag), arrivals.incrementAndGet());
     }
 }

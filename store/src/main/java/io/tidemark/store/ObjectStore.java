@@ -73,6 +73,19 @@ public interface ObjectStore extends AutoCloseable {
     /** The first {@code limit} objects, in name order, below a folder whose name ends in a slash. */
     List<ObjectInfo> list(String folder, int limit);
 
+    /** As {@link #list}, from the first name after {@code after}. A bucket then need not step over what was deleted before it. */
+    default List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return list(folder, Integer.MAX_VALUE).stream()
+                .filter(found -> found.location().compareTo(after) > 0)
+                .limit(limit)
+                .toList();
+    }
+
+    /** Differs between an object and a copy that was put in its place, but not with its owner or mode. Empty if it is absent. */
+    default Optional<String> arrivalOf(String location) {
+        return stat(location).map(ObjectInfo::etag);
+    }
+
     /** Absent objects are ignored. */
     void delete(List<String> locations);
 

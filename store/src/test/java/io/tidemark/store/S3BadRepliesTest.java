@@ -212,6 +212,15 @@ class S3BadRepliesTest {
     }
 
     @Test
+    void anAbsentWitnessTakesOneRequest() {
+        headStatus = 404;
+        play(xml(404, "<Error><Code>NoSuchKey</Code></Error>"));
+
+        assertThat(store.stat("witness/t/1")).isEmpty();
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
     void anEmptyReplyToAPutMayBearAnyType() {
         contentType = "text/html; charset=utf-8";
         play(EMPTY);

@@ -8,8 +8,10 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.SystemScheduler;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +71,34 @@ abstract class StoreContract {
             store.read(new Slice("tables/t/a", range[0], range[1]), etag, target, 3);
             assertThat(target).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void listsFromTheNameAfterAnyOther() {
+        List.of("log/t/1", "log/t/3", "log/t/4", "log/u/5").forEach(key -> store.put(key, bytes(1)));
+
+        assertThat(store.listAfter("log/t/", "log/t/1", 9))
+                .map(ObjectInfo::location)
+                .containsExactly("log/t/3", "log/t/4");
+        assertThat(store.listAfter("log/t/", "log/t/2", 1))
+                .map(ObjectInfo::location)
+                .containsExactly("log/t/3");
+        assertThat(store.listAfter("log/t/", "log/t/4", 9)).isEmpty();
+    }
+
+    /** A bucket's times have whole seconds. */
+    @Test
+    void tellsAnObjectFromACopyInItsPlace() {
+        assertThat(store.arrivalOf("layout/a")).isEmpty();
+        store.put("layout/a", bytes(1));
+        String first = store.arrivalOf("layout/a").orElseThrow();
+        assertThat(store.arrivalOf("layout/a")).contains(first);
+
+        for (int copies = 0; copies < 50 && store.arrivalOf("layout/a").equals(Optional.of(first)); copies++) {
+            scheduler.sleep(Duration.ofMillis(50L * copies));
+            store.put("layout/a", bytes(1));
+        }
+        assertThat(store.arrivalOf("layout/a")).get().isNotEqualTo(first);
     }
 
     @Test

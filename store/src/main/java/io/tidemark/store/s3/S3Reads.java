@@ -9,6 +9,7 @@ import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +28,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  */
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
-    private static final String LOG_FOLDER = "log/";
+    private static final List<String> LOG_FOLDERS = List.of("log/", "witness/");
     private static final int UNAUTHORIZED = 401;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
@@ -86,7 +87,7 @@ final class S3Reads {
     Optional<ObjectInfo> stat(S3Address object, String location) {
         return S3Errors.call("read", object, () -> {
             // Each read and commit looks for an object of the log that is absent, which only a GET can tell.
-            if (location.startsWith(LOG_FOLDER)) {
+            if (LOG_FOLDERS.stream().anyMatch(location::startsWith)) {
                 return statByGet(object, location);
             }
             try {

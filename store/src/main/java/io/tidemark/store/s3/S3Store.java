@@ -107,6 +107,23 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
+        return listAfter(folder, folder, limit);
+    }
+
+    @Override
+    public Optional<String> arrivalOf(String location) {
+        S3Address object = own(location);
+        return stat(location)
+                .map(present -> S3Errors.call(
+                        "read",
+                        object,
+                        () -> String.valueOf(client.headObject(
+                                        head -> head.bucket(object.bucket()).key(object.key()))
+                                .lastModified())));
+    }
+
+    @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
         S3Address place = Locations.isUri(Locations.requireFolder(folder)) ? S3Address.parse(folder) : below(folder);
         if (limit <= 0) {
             return List.of();
@@ -114,6 +131,7 @@ public final class S3Store implements ObjectStore {
         ListObjectsV2Request request = ListObjectsV2Request.builder()
                 .bucket(place.bucket())
                 .prefix(place.key())
+                .startAfter(after.equals(folder) ? null : place.key() + after.substring(folder.length()))
                 .maxKeys(Math.min(limit, KEYS_PER_REQUEST))
                 .build();
         return S3Errors.call("list", place, () -> {

@@ -105,6 +105,16 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return around(RequestKind.LIST, () -> inner.listAfter(folder, after, limit), infos -> 0);
+    }
+
+    @Override
+    public Optional<String> arrivalOf(String location) {
+        return around(RequestKind.STAT, () -> holder(location).arrivalOf(location), arrival -> 0);
+    }
+
+    @Override
     public void delete(List<String> locations) {
         if (!locations.isEmpty()) {
             run(RequestKind.DELETE, 0, () -> inner.delete(locations));
