@@ -7,6 +7,7 @@ import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cleanup.AgeMemory;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.run.IndexCopies;
 import io.tidemark.format.run.PieceSpace;
 import io.tidemark.format.run.RunWriter;
@@ -135,6 +136,12 @@ public record NodeContext(
                 sources,
                 indexCopies,
                 ages);
+    }
+
+    /** For one import or commit of files. */
+    public NodeContext during(TakeIn takeIn) {
+        return new NodeContext(
+                scheduler, takeIn, cache, transport, metrics, settings, runWriter, pieces, sources, indexCopies, ages);
     }
 
     public ParquetFiles parquet() {

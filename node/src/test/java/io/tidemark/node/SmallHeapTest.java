@@ -145,12 +145,8 @@ class SmallHeapTest {
         assertThat(table.upload("rows", Api.PARQUET, file).fails(413, "too_large"))
                 .contains("smaller pages");
         Path stored = Files.write(Files.createDirectories(dir.resolve("lake")).resolve("page.parquet"), file);
-        assertThat(table.importFiles(stored).fails(413, "too_large")).contains("page.parquet");
-
-        // An import reads text, but not bytes.
-        Api bytes = server.createTable("page_of_bytes", "", "text binary");
-        bytes.importFiles(stored).ok();
-        assertThat(bytes.get("/rows").fails(413, "too_large")).contains("page.parquet");
+        table.importFiles(stored).ok();
+        assertThat(table.get("/rows").fails(413, "too_large")).contains("page.parquet");
     }
 
     @Test

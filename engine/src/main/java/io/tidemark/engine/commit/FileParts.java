@@ -12,6 +12,7 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
@@ -52,8 +53,12 @@ final class FileParts {
     /** @param upload names the key sets */
     FileParts(Leadership leader, TableSpec table, UploadName upload) {
         this.leader = leader;
-        this.node = leader.term().node();
-        this.parquet = new ParquetFiles(new SmallFiles(node.store()), node.scheduler(), node.cache());
+        this.node = leader.term()
+                .node()
+                .during(TakeIn.of(
+                        leader.term().node().store(),
+                        leader.term().state().header().level()));
+        this.parquet = node.parquet();
         this.table = table;
         this.upload = upload;
     }

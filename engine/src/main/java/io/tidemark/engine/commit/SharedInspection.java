@@ -8,6 +8,7 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,9 @@ import java.util.function.Function;
 
 /**
  * Shares the inspection of a large commit's files with the workers. They take groups of files from the front and the server
- * from the back, so a commit never waits for workers that are busy, lost or unable to read its files. An inspection reads
- * the footer, and whole columns where that cannot vouch for them, as for Spark's timestamps.
+ * from the back, so a commit never waits for workers that are busy, lost or unable to read its files.
+ *
+ * @param node {@linkplain NodeContext#during during} the take-in
  */
 public record SharedInspection(NodeContext node, TaskBoard board, String tableId, Schema schema) {
     private static final int LEAST_FILES = 256;
@@ -43,7 +45,9 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
 
     /** @param here inspects files on this server */
     List<ParquetSource> inspect(List<Offer> files, Function<List<Offer>, List<ParquetSource>> here) {
-        if (!isWorthwhile(files.size())) {
+        if (!isWorthwhile(files.size())
+                || (node.store() instanceof TakeIn takeIn
+                        && takeIn.hasSurveyed(files.getFirst().location()))) {
             return here.apply(files);
         }
         int perTask = Math.clamp(
@@ -51,9 +55,10 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
                 LEAST_FILES_PER_TASK,
                 MOST_FILES_PER_TASK);
         List<List<Offer>> groups = Groups.ofSize(files, perTask);
+        boolean defersChecks = node.store() instanceof TakeIn takeIn && takeIn.defersChecks();
         TaskGroup group = new TaskGroup(Lane.BUILD, true);
         List<CompletableFuture<Result>> tasks = groups.stream()
-                .map(some -> board.submit(tableId, new ReadFooters(schema, some), group, null))
+                .map(some -> board.submit(tableId, new ReadFooters(schema, some, defersChecks), group, null))
                 .toList();
         // Each is decoded as it comes, and not all by this thread at the end.
         List<CompletableFuture<List<ParquetSource>>> results = tasks.stream()

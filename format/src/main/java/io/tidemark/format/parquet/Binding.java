@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param displaced it has no field ids, and a reader that numbers its fields in order would take one for another
  * @param revision of the rules under which the file was taken in. Its index entries follow them, so its reads must too.
  * @param names stand in for the field ids of a file that has none
+ * @param unchecked its footer left some values in doubt. Reads check those, and {@link MisreadFiles} looks for their quirks.
  */
 public record Binding(
         boolean byFieldId,
@@ -20,7 +22,10 @@ public record Binding(
         @Nullable String quirk,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean displaced,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int revision,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names,
+
+        @Since(TakeIn.FEATURE_LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean unchecked) {
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
     public static final int REVISION = 1;
 
@@ -36,11 +41,21 @@ public record Binding(
         this(byFieldId, constants, null, false, 0, null);
     }
 
-    public Binding withNames(@Nullable FieldNames mapped) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped);
+    public Binding(
+            boolean byFieldId,
+            Map<Integer, String> constants,
+            @Nullable String quirk,
+            boolean displaced,
+            int revision,
+            @Nullable FieldNames names) {
+        this(byFieldId, constants, quirk, displaced, revision, names, false);
     }
 
-    Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced) {
-        return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names);
+    public Binding withNames(@Nullable FieldNames mapped) {
+        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked);
+    }
+
+    Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced, boolean leftUnchecked) {
+        return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names, leftUnchecked);
     }
 }

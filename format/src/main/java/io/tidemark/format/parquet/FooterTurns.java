@@ -32,16 +32,8 @@ final class FooterTurns {
     }
 
     <T> T during(Scheduler scheduler, int footerBytes, Supplier<T> work) {
-        return during(scheduler, footerBytes, 0, work);
-    }
-
-    <T> T during(Scheduler scheduler, int footerBytes, long otherBytes, Supplier<T> work) {
-        return isLarge(footerBytes)
-                ? share.during(scheduler, HELD_BYTES_PER_BYTE * footerBytes + otherBytes, work)
+        return footerBytes > SMALL_FOOTER_BYTES
+                ? share.during(scheduler, HELD_BYTES_PER_BYTE * footerBytes, work)
                 : work.get();
-    }
-
-    static boolean isLarge(int footerBytes) {
-        return footerBytes > SMALL_FOOTER_BYTES;
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.format.parquet;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -16,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds the files that have a {@link Quirks quirk}. A file's binding says so, unless an earlier release took the file in
- * and knew fewer. Such a file is inspected once more.
+ * and knew fewer, or only its values could show one. Such a file is inspected once more.
  */
 public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache cache) {
     private static final int PARALLEL_READS = 32;
@@ -65,10 +64,11 @@ public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache 
         return found;
     }
 
-    /** What today's rules find in the files that earlier rules let in. Rows are still read by the stored bindings. */
+    /** What today's rules find in the files that earlier rules or their footers let in. Rows are still read by the stored bindings. */
     public Map<ParquetSource, Binding> renewedBindings(Stream<ParquetSource> sources, Schema schema) {
         List<ParquetSource> old = sources.filter(source -> source.etag() != null
-                        && source.binding().revision() < Binding.REVISION
+                        && (source.binding().revision() < Binding.REVISION
+                                || source.binding().unchecked())
                         && source.binding().quirk() == null)
                 .toList();
         Map<ParquetSource, Binding> renewed = new HashMap<>();
@@ -80,24 +80,13 @@ public record MisreadFiles(ParquetFiles parquet, Scheduler scheduler, ReadCache 
 
     private Binding renewed(ParquetSource source, Schema schema) {
         try {
-            return cache.get(new Key(source, schema.columns()), () -> inspect(source, schema), binding -> CACHED_BYTES);
+            return cache.get(
+                    new Key(source, schema.columns()),
+                    () -> parquet.bindingForOthers(source, schema),
+                    binding -> CACHED_BYTES);
         } catch (DamagedObjectException e) {
             // A missing or changed file is reported as such by whoever reads it or hands it out.
             return source.binding();
-        }
-    }
-
-    private Binding inspect(ParquetSource source, Schema schema) {
-        // Fails unless the file is still the one that was committed, so that nothing is remembered of another.
-        parquet.bounds(source, List.of());
-        try {
-            return parquet.inspectFollowed(source.location(), schema, fields -> source.binding())
-                    .binding();
-        } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.INVALID && e.getCause() instanceof DamagedObjectException flaw) {
-                return source.binding().inspected(flaw.problem(), false);
-            }
-            throw e;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
@@ -13,7 +14,6 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.identity.BlockSums;
-import io.tidemark.format.parquet.identity.ContentDigest;
 import io.tidemark.format.parquet.identity.RestoredFile;
 import io.tidemark.format.parquet.identity.SummedFile;
 import io.tidemark.format.parquet.page.PageStream;
@@ -33,26 +33,24 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Inspects and opens the Parquet files of a store. */
 public final class ParquetFiles {
-    /** Reading this much costs no more than the request for a footer does, and gives the file's digest. */
-    private static final int WHOLE_FILE_BYTES = 256 << 10;
+    /** Reading this much costs no more than the request for a footer does. */
+    static final int WHOLE_FILE_BYTES = 256 << 10;
 
     private record FooterKey(ParquetSource origin) implements CacheKey {}
 
     private record SumsKey(ParquetSource origin) implements CacheKey {}
 
-    private record Inspected(ParquetSource source, Footer footer, FileMetaData metadata, StoredFile stored) {}
-
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final ReadCache cache;
 
+    /** @param store a {@link TakeIn}, if these are the files of one import or commit */
     public ParquetFiles(ObjectStore store, Scheduler scheduler, ReadCache cache) {
         this.store = store;
         this.scheduler = scheduler;
@@ -66,63 +64,71 @@ public final class ParquetFiles {
 
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
-        return inspect(location, schema, fields -> binding, ValueCheck.Rigor.FULL);
+        TakeIn takeIn = store instanceof TakeIn shared ? shared : TakeIn.of(store, FeatureLevel.FIRST);
+        return asInput(
+                location,
+                () -> takeIn.surveyOf(location)
+                        .flatMap(survey -> Inspection.bind(survey, schema, binding))
+                        .orElseGet(
+                                () -> inTakeIn(takeIn, location, file -> file.bindChecked(schema, binding, takeIn))));
     }
 
     /**
-     * Leaves it to reads to find text that is not UTF-8. This is for a file that is about to be read anyway. The binding
-     * may depend on the file's fields.
+     * Checks the values that the statistics leave in doubt, for a file that is about to be read anyway. The binding may
+     * depend on the file's fields.
      */
     public ParquetSource inspectTrustingText(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        return inspect(location, schema, bind, ValueCheck.Rigor.TRUSTING_TEXT);
+        return inspectForeign(
+                location,
+                WHOLE_FILE_BYTES,
+                FooterTurns.CHECKING,
+                file -> file.bind(schema, bind.apply(file.fields()), ValueCheck.Reach.DOUBTFUL));
     }
 
-    /** For a file of a table that others own and read. Its INT96 times are cut to microseconds, as they do. */
+    /** The same for a file that others will read by themselves. Its INT96 times are cut to microseconds, as they do. */
     public ParquetSource inspectFollowed(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        return inspect(location, schema, bind, ValueCheck.Rigor.AS_ICEBERG_READS);
+        return inspectForeign(
+                location,
+                BlockSums.SMALL_FILE_BYTES,
+                FooterTurns.CHECKING,
+                file -> file.bind(schema, bind.apply(file.fields()), ValueCheck.Reach.DOUBTFUL_TO_OTHERS));
+    }
+
+    /** For a file of a table that others own, which has no commit to refuse. An odd value fails only its own reads. */
+    public ParquetSource inspectFooter(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+        return inspectForeign(
+                location, 0, FooterTurns.DECODING, file -> file.bindUnseen(schema, bind.apply(file.fields())));
     }
 
     /** For a file that a table already has, whose dead rows may hold anything. Reading a row checks it. */
     public ParquetSource inspectUnchecked(String location, Function<List<FileField>, Binding> bind) {
         return inspectForeign(
                 location,
+                WHOLE_FILE_BYTES,
                 FooterTurns.DECODING,
-                file -> file.source()
-                        .withBinding(bind.apply(file.footer().schema().fields()).inspected(null, false)));
+                file -> file.source().withBinding(bind.apply(file.fields()).inspected(null, false, false)));
     }
 
-    private ParquetSource inspect(
-            String location, Schema schema, Function<List<FileField>, Binding> bind, ValueCheck.Rigor rigor) {
-        return inspectForeign(location, FooterTurns.CHECKING, unbound -> {
-            Binding binding = bind.apply(unbound.footer().schema().fields()).inspected(null, false);
-            Inspected file = new Inspected(
-                    unbound.source().withBinding(binding), unbound.footer(), unbound.metadata(), unbound.stored());
-            Projection projection =
-                    new Projection(location, file.footer(), file.source().binding(), schema.columns());
-            ParquetSource source = checkValues(file, schema, projection, rigor);
-            if (rigor != ValueCheck.Rigor.TRUSTING_TEXT) {
-                source = withDigestIfUnguarded(source, file);
+    /** A committed file's binding with all its quirks, for which its doubtful pages are read. A flaw counts as one. */
+    Binding bindingForOthers(ParquetSource source, Schema schema) {
+        StoredFile stored = stored(source);
+        StoredFile file = source.size() <= WHOLE_FILE_BYTES ? preloaded(stored, stored.read(0, source.size())) : stored;
+        Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
+        return FooterTurns.CHECKING.during(scheduler, source.footerLength(), () -> {
+            try {
+                return Inspection.of(file, source.size(), trailer, null, scheduler)
+                        .bind(schema, source.binding(), ValueCheck.Reach.DOUBTFUL_TO_OTHERS)
+                        .binding();
+            } catch (DamagedObjectException flaw) {
+                return source.binding().inspected(flaw.problem(), false, false);
             }
-            List<String> extra = projection.unusedFields();
-            if (!extra.isEmpty() && !binding.byFieldId()) {
-                throw new DamagedObjectException(
-                        location,
-                        "it has the unknown column '" + String.join("', '", extra) + "'. Expected "
-                                + schema.columns().stream().map(Column::name).collect(Collectors.joining(", "))
-                                + ". Write the file without it, or add a new column to the table first.");
-            }
-            return source;
         });
     }
 
     /** Describes a file that a {@link ParquetWriter} wrote. */
     public ParquetSource inspectOwn(String location, long size) {
-        return inspect(
-                new StoredFile(store, location, null),
-                size,
-                Binding.BY_FIELD_ID,
-                FooterTurns.OF_OWN_FILES,
-                Inspected::source);
+        return inspect(new StoredFile(store, location, null), size, null, FooterTurns.OF_OWN_FILES, Inspection::source)
+                .withBinding(Binding.BY_FIELD_ID);
     }
 
     /** Columns for a table that holds this file. All are optional, since the next file may have nulls. */
@@ -133,6 +139,10 @@ public final class ParquetFiles {
     }
 
     public ParquetReader open(ParquetSource source) {
+        if (store instanceof TakeIn takeIn && hasCheapSums(source)) {
+            // Its footer, its sums and its columns then take one request together.
+            takeIn.wholeIfAllowed(stored(source), source.size());
+        }
         return reader(source, footer(source), FileEnd.NONE, hasCheapSums(source));
     }
 
@@ -201,10 +211,12 @@ public final class ParquetFiles {
     }
 
     public FileOutline outlineOf(String location) {
-        return inspectForeign(
-                location,
-                FooterTurns.DECODING,
-                file -> FileOutline.of(file.footer().schema().fields(), file.metadata()));
+        if (!(store instanceof TakeIn takeIn)) {
+            return inspectForeign(location, 0, FooterTurns.DECODING, Inspection::outline);
+        }
+        return takeIn.surveyOf(location)
+                .orElseGet(() -> asInput(location, () -> inTakeIn(takeIn, location, file -> file.survey(takeIn))))
+                .outline();
     }
 
     private StoredFile stored(ParquetSource source) {
@@ -241,21 +253,8 @@ public final class ParquetFiles {
                 sums -> sums.map(BlockSums::sizeInBytes).orElse(0));
     }
 
-    private static StoredFile preloaded(StoredFile file, byte[] whole) {
+    static StoredFile preloaded(StoredFile file, byte[] whole) {
         return new StoredFile(new PreloadedFile(file.store(), file.location(), whole), file.location(), file.etag());
-    }
-
-    /** Nothing else would notice a flipped bit in it. A large file gets its digest later. */
-    private static ParquetSource withDigestIfUnguarded(ParquetSource source, Inspected file) {
-        String etag = source.etag();
-        if (source.digest() != null
-                || source.size() > BlockSums.SMALL_FILE_BYTES
-                || etag == null
-                || PageStream.hasChecksums(file.stored(), file.footer())) {
-            return source;
-        }
-        return source.withIdentity(
-                etag, ContentDigest.of(file.stored().store(), source.location(), source.size(), etag, bytes -> {}));
     }
 
     private Footer footer(ParquetSource source) {
@@ -263,7 +262,19 @@ public final class ParquetFiles {
     }
 
     private Footer footer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
-        return cache.get(new FooterKey(source), () -> readFooter(source, bytesFrom), Footer::sizeInBytes);
+        return cache.get(footerKey(source), () -> readFooter(source, bytesFrom), Footer::sizeInBytes);
+    }
+
+    /** The same before and after the file is bound, so a commit reads its keys with the footer that it inspected. */
+    private static FooterKey footerKey(ParquetSource file) {
+        return new FooterKey(new ParquetSource(
+                file.location(),
+                file.size(),
+                file.etag(),
+                file.footerLength(),
+                file.footerChecksum(),
+                file.rows(),
+                Binding.BY_NAME));
     }
 
     private Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
@@ -282,57 +293,54 @@ public final class ParquetFiles {
         return trailer;
     }
 
-    private <T> T inspectForeign(String location, FooterTurns turns, Function<Inspected, T> use) {
-        return asInput(location, () -> {
-            if (location.endsWith("/")) {
-                throw new DamagedObjectException(location, "it is a folder. Name the files in it.");
+    private <T> T inTakeIn(TakeIn takeIn, String location, Function<Inspection, T> use) {
+        Optional<ParquetSource> known = takeIn.surveyOf(location).map(Survey::source);
+        if (known.isPresent()) {
+            return inTakeIn(
+                    takeIn,
+                    new StoredFile(takeIn, location, known.get().etag()),
+                    known.get().size(),
+                    use);
+        }
+        ObjectInfo info = stat(location);
+        return inTakeIn(takeIn, new StoredFile(takeIn, location, info.etag()), info.size(), use);
+    }
+
+    private <T> T inTakeIn(TakeIn takeIn, StoredFile file, long size, Function<Inspection, T> use) {
+        return inspect(file, size, takeIn.wholeIfAllowed(file, size), FooterTurns.CHECKING, found -> {
+            Footer footer = found.footer();
+            if (store instanceof TakeIn && takeIn.mayCacheFooter(footer.sizeInBytes())) {
+                cache.put(footerKey(found.source()), footer, footer.sizeInBytes());
             }
-            ObjectInfo info = store.stat(location).orElseThrow(() -> new MissingObjectException(location));
-            return inspect(new StoredFile(store, location, info.etag()), info.size(), Binding.BY_NAME, turns, use);
+            return use.apply(found);
         });
+    }
+
+    /** @param wholeBytes a file of up to this size is read whole */
+    private <T> T inspectForeign(String location, long wholeBytes, FooterTurns turns, Function<Inspection, T> use) {
+        return asInput(location, () -> {
+            ObjectInfo info = stat(location);
+            StoredFile file = new StoredFile(store, location, info.etag());
+            return inspect(file, info.size(), info.size() <= wholeBytes ? file.read(0, info.size()) : null, turns, use);
+        });
+    }
+
+    private ObjectInfo stat(String location) {
+        if (location.endsWith("/")) {
+            throw new DamagedObjectException(location, "it is a folder. Name the files in it.");
+        }
+        return store.stat(location).orElseThrow(() -> new MissingObjectException(location));
     }
 
     /** The result must not keep the decoded footer, which is counted only until then. */
-    private <T> T inspect(StoredFile file, long size, Binding binding, FooterTurns turns, Function<Inspected, T> use) {
-        byte[] whole = file.etag() != null && size <= WHOLE_FILE_BYTES ? file.read(0, size) : null;
+    private <T> T inspect(
+            StoredFile file, long size, byte @Nullable [] whole, FooterTurns turns, Function<Inspection, T> use) {
         byte[] tail = whole == null ? Trailer.tailOf(file, size) : whole;
-        int footerBytes = Trailer.lengthOf(file, size, tail);
-        // Every chunk of a small file is checked, and a large footer means that there are hundreds.
-        boolean fetchesPages = whole == null
-                && turns == FooterTurns.CHECKING
-                && FooterTurns.isLarge(footerBytes)
-                && size - footerBytes <= BlockSums.SMALL_FILE_BYTES;
-        return turns.during(scheduler, footerBytes, fetchesPages ? size : 0, () -> {
-            StoredFile stored = fetchesPages ? preloaded(file, file.read(0, size)) : file;
-            return use.apply(decode(stored, size, binding, Trailer.find(stored, size, tail), whole));
-        });
-    }
-
-    private static Inspected decode(
-            StoredFile file, long size, Binding binding, Trailer trailer, byte @Nullable [] whole) {
-        FileMetaData metadata = trailer.decode();
-        Footer footer = Footer.of(trailer, metadata);
-        ParquetSource source = new ParquetSource(
-                file.location(),
-                size,
-                file.etag(),
-                trailer.bytes().length,
-                trailer.checksum(),
-                footer.rows(),
-                binding,
-                whole == null ? null : ContentDigest.of(whole));
-        return new Inspected(source, footer, metadata, whole == null ? file : preloaded(file, whole));
-    }
-
-    private ParquetSource checkValues(Inspected file, Schema schema, Projection projection, ValueCheck.Rigor rigor) {
-        ParquetSource source = file.source();
-        Binding binding = source.binding();
-        String ofValues =
-                new ValueCheck(file.stored(), file.footer(), file.metadata(), scheduler, rigor).run(projection);
-        List<FileField> fields = file.footer().schema().fields();
-        return source.withBinding(binding.inspected(
-                Quirks.find(fields, schema.columns(), binding.byFieldId()).orElse(ofValues),
-                Quirks.displaced(fields, schema.columns())));
+        byte[] all = file.etag() != null && tail.length == size ? tail : null;
+        return turns.during(
+                scheduler,
+                Trailer.lengthOf(file, size, tail),
+                () -> use.apply(Inspection.of(file, size, Trailer.find(file, size, tail), all, scheduler)));
     }
 
     /** A flaw in a file that is only being offered is the caller's mistake, not damage to a table. */

@@ -10,7 +10,6 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.footer.StoredFile;
-import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.parquet.read.ChunkValues;
 import io.tidemark.format.parquet.read.Projection;
@@ -37,15 +36,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a file with a value that its table cannot hold, or that its writer meant otherwise. Statistics settle that for
- * most columns, and the others are read. Statistics never decide which rows a query reads.
+ * most columns. The others are read, or left to whoever reads them. Statistics never decide which rows a query reads.
  */
 final class ValueCheck {
-    enum Rigor {
-        /** Also reads the columns that are marked as UTF-8, which Spark and Arrow do not enforce, and all of a small file. */
-        FULL,
-        TRUSTING_TEXT,
-        /** Trusts text, and lets INT96 times lose their nanoseconds. */
-        AS_ICEBERG_READS
+    /** Which pages the check may read. */
+    enum Reach {
+        NONE,
+        /** Those that the statistics leave in doubt. */
+        DOUBTFUL,
+        /** The same, but INT96 times may lose their nanoseconds, as they do in Iceberg's readers. */
+        DOUBTFUL_TO_OTHERS,
+        ALL
+    }
+
+    /**
+     * @param quirk the {@link Quirks quirk} that only the values show, if there is one
+     * @param deferred some pages were in doubt, and were not read
+     */
+    record Verdict(@Nullable String quirk, boolean deferred) {
+        static final Verdict SOUND = new Verdict(null, false);
     }
 
     private static final Instant FIRST_IN_NANOSECONDS = Instant.EPOCH.plusNanos(Long.MIN_VALUE);
@@ -56,33 +65,58 @@ final class ValueCheck {
     private static final String HAS_NULLS = "has nulls, but the table requires a value";
 
     private final StoredFile file;
-    private final FileMetaData metadata;
     private final Scheduler scheduler;
-    private final Rigor rigor;
+    private final Reach reach;
     private final Footer footer;
-    private final boolean readsEveryPage;
+    private final List<RowGroup> groups;
     private final Set<String> hidingNaN = new TreeSet<>();
     private @Nullable String quirk;
+    private boolean deferred;
 
-    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Rigor rigor) {
+    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Reach reach) {
         this.file = file;
-        this.metadata = metadata;
         this.scheduler = scheduler;
-        this.rigor = rigor;
+        this.reach = reach;
         this.footer = footer;
-        this.readsEveryPage = rigor == Rigor.FULL
-                && footer.groups().stream()
-                        .flatMap(group -> group.chunks().stream())
-                        .allMatch(chunk -> chunk.end() <= BlockSums.SMALL_FILE_BYTES);
-    }
-
-    /** Returns the {@link Quirks quirk} that only the values show, if there is one. */
-    @Nullable
-    String run(Projection projection) {
-        List<RowGroup> groups = metadata.getRow_groups().stream()
+        this.groups = metadata.getRow_groups().stream()
                 .filter(group -> group.getNum_rows() > 0)
                 .toList();
-        for (Projection.Source source : projection.sources()) {
+    }
+
+    /** With each column optional and at its own type. Null if that finds anything, which a table may see otherwise. */
+    @Nullable
+    Verdict asStored() {
+        try {
+            Verdict verdict = run(footer.schema().leaves().stream()
+                    .map(leaf -> new Projection.Source(
+                            leaf, new Column(0, leaf.name(), leaf.meaning().type(), false), false, List.of()))
+                    .toList());
+            return verdict.quirk() == null ? verdict : null;
+        } catch (DamagedObjectException unfit) {
+            return null;
+        }
+    }
+
+    BitSet leavesWithNoNulls() {
+        BitSet leaves = new BitSet();
+        for (Leaf leaf : footer.schema().leaves()) {
+            leaves.set(
+                    leaf.index(),
+                    groups.stream()
+                            .allMatch(group -> rulesOutNulls(
+                                    group.getColumns().get(leaf.index()).getMeta_data())));
+        }
+        return leaves;
+    }
+
+    private static boolean rulesOutNulls(ColumnMetaData chunk) {
+        return chunk.isSetStatistics()
+                && chunk.getStatistics().isSetNull_count()
+                && chunk.getStatistics().getNull_count() == 0;
+    }
+
+    Verdict run(List<Projection.Source> sources) {
+        for (Projection.Source source : sources) {
             int leaf = source.leaf().index();
             for (int i = 0; i < groups.size(); i++) {
                 chunk(
@@ -91,21 +125,22 @@ final class ValueCheck {
                         source);
             }
         }
-        return quirk != null || hidingNaN.isEmpty()
-                ? quirk
-                : "the statistics of '" + String.join("', '", hidingNaN) + "' hide a NaN";
+        return new Verdict(
+                quirk != null || hidingNaN.isEmpty()
+                        ? quirk
+                        : "the statistics of '" + String.join("', '", hidingNaN) + "' hide a NaN",
+                deferred);
     }
 
     private void chunk(Chunk chunk, ColumnMetaData stored, Projection.Source source) {
         Column column = source.column();
         Statistics statistics = Objects.requireNonNullElseGet(stored.getStatistics(), Statistics::new);
         // A count of nulls does not say at which depth they are, and writers differ in those that they count.
-        boolean levelsMatter = !source.nullLevels().isEmpty()
-                && !(source.neverNull() && statistics.isSetNull_count() && statistics.getNull_count() == 0);
+        boolean levelsMatter = !source.nullLevels().isEmpty() && !(source.neverNull() && rulesOutNulls(stored));
         ChunkValues.Visitor check =
                 column == null ? null : checkBounds(chunk, stored, statistics, column, source.neverNull());
         if (check == null && !levelsMatter) {
-            if (readsEveryPage) {
+            if (reach == Reach.ALL) {
                 readIfThereIsRoom(chunk, stored);
             }
             return;
@@ -128,6 +163,10 @@ final class ValueCheck {
     }
 
     private BitSet visit(Chunk chunk, ColumnMetaData stored, ChunkValues.Visitor visitor) {
+        if (reach == Reach.NONE) {
+            deferred = true;
+            return new BitSet();
+        }
         return ChunkTurn.visit(file, chunk, stored.getTotal_uncompressed_size(), scheduler, visitor);
     }
 
@@ -154,8 +193,12 @@ final class ValueCheck {
         if (!mustRead && !boundsMatter) {
             return null;
         }
-        Conversion plain = Objects.requireNonNull(Conversions.of(leaf, type));
-        Conversion conversion = safeFrom == null ? plain : new LegacyTimes(plain, safeFrom);
+        Conversion conversion = Conversions.guarded(
+                Objects.requireNonNull(Conversions.of(leaf, type)),
+                leaf,
+                type,
+                safeFrom,
+                reach != Reach.DOUBTFUL_TO_OTHERS);
         ChunkValues.Visitor check = (bytes, start, length) -> {
             if (kind == Kind.INT96 && isOrdinaryInt96(bytes, start)) {
                 return;
@@ -165,12 +208,12 @@ final class ValueCheck {
                 noteOverflow(leaf, LegacyTimes.instantOf(value));
             }
         };
-        if (mustRead) {
-            return check;
+        // Writers order INT96 bounds by their bytes, so those say nothing.
+        if (bounded && kind != Kind.INT96) {
+            List.of(statistics.getMin_value(), statistics.getMax_value())
+                    .forEach(bound -> check.visit(bound, 0, bound.length));
         }
-        List.of(statistics.getMin_value(), statistics.getMax_value())
-                .forEach(bound -> check.visit(bound, 0, bound.length));
-        return null;
+        return mustRead ? check : null;
     }
 
     /** Bounds leave NaN out, and where they are equal Arrow takes every value for that one. */
@@ -199,33 +242,20 @@ final class ValueCheck {
     }
 
     /** Whether a value may not fit although the least and the greatest do. */
-    private boolean anyValueCanFail(Kind kind, Type type) {
+    private static boolean anyValueCanFail(Kind kind, Type type) {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
             case BYTES -> type == Type.Primitive.STRING;
-            case TEXT -> rigor == Rigor.FULL && type == Type.Primitive.STRING;
             default -> false;
         };
     }
 
     private Object convert(Leaf leaf, Type type, Conversion conversion, byte[] bytes, int start, int length) {
-        Kind kind = leaf.meaning().kind();
         try {
-            if (kind == Kind.INT96
-                    && type != Type.Primitive.LONG
-                    && rigor != Rigor.AS_ICEBERG_READS
-                    && LittleEndian.getLong(bytes, start) % 1000 != 0) {
-                throw new ArithmeticException("it is finer than a microsecond");
-            }
             return conversion.value(bytes, start, length);
         } catch (RuntimeException e) {
-            throw refuse(
-                    leaf,
-                    "has a value that does not fit " + Types.name(type) + ": " + e.getMessage()
-                            + ((kind == Kind.NANOS || kind == Kind.INT96) && type != Type.Primitive.LONG
-                                    ? ". To keep nanoseconds, create the table first, with this column as long"
-                                    : ""));
+            throw refuse(leaf, "has a value that does not fit " + Types.name(type) + ": " + e.getMessage());
         }
     }
 

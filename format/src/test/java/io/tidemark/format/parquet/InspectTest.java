@@ -153,9 +153,6 @@ class InspectTest {
     void whatTheFooterHidesIsRefusedToo() throws IOException {
         writeWithoutStatistics("optional int32 id; required int32 n;", row -> row.append("n", 1));
         assertRefused("column 'id' has nulls", "id int required", "n int");
-
-        write("required binary s;", row -> row.append("s", Binary.fromConstantByteArray(new byte[] {(byte) 0xFF})));
-        assertRefused("not UTF-8", "s string");
     }
 
     @Test

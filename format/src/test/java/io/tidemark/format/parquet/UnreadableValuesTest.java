@@ -1,6 +1,5 @@
 package io.tidemark.format.parquet;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file with a value that no read could give is refused. If one got in earlier, only its row is lost. */
 class UnreadableValuesTest {
@@ -39,31 +37,6 @@ class UnreadableValuesTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void textThatIsNotUtf8IsRefusedAndItsRowCanBeSkipped(boolean dictionary) throws IOException {
-        List<String> words = List.of("FRANCE", "RÉUNION", "SPAIN");
-        fixture.writeForeign(
-                folder.resolve(NAME),
-                "optional binary v (STRING);",
-                options -> options.withDictionaryEncoding(dictionary),
-                300,
-                (row, i) -> row.add(
-                        "v", Binary.fromConstantByteArray(words.get(i % 3).getBytes(ISO_8859_1))));
-        Schema schema = Fixture.schema("v string");
-        assertThatThrownBy(() -> fixture.files.inspect(NAME, schema)).hasMessageContainingAll(NAME, "'v'", "not UTF-8");
-        assertThat(fixture.files.inspect(NAME, Fixture.schema("v binary")).rows())
-                .isEqualTo(300);
-
-        ParquetSource taken = fixture.files.inspectTrustingText(NAME, schema, fields -> Binding.BY_NAME);
-        List<Object[]> rows = new ArrayList<>();
-        fixture.files
-                .open(taken)
-                .rowsSkipping(schema.columns(), i -> i % 3 == 1)
-                .forEachRemaining(rows::add);
-        assertThat(rows).hasSize(300).endsWith(new Object[] {"FRANCE"}, new Object[0], new Object[] {"SPAIN"});
-    }
-
-    @ParameterizedTest
     @CsvSource({"UNCOMPRESSED,true", "SNAPPY,true", "ZSTD,true", "GZIP,false"})
     void aLargePageIsCheckedToItsEndAndInBlocksIfItsCodecAllows(CompressionCodecName codec, boolean inBlocks)
             throws IOException {
@@ -73,6 +46,7 @@ class UnreadableValuesTest {
                 folder.resolve(NAME),
                 "optional binary good (STRING); optional binary bad (STRING);",
                 options -> options.withDictionaryEncoding(false)
+                        .withStatisticsEnabled(false)
                         .withCompressionCodec(codec)
                         .withPageSize(64 << 20)
                         .withPageRowCountLimit(rows),
@@ -81,9 +55,9 @@ class UnreadableValuesTest {
                     byte[] noise = new byte[750];
                     random.nextBytes(noise);
                     byte[] text = Base64.getEncoder().encode(noise);
-                    if (i % 100 != 0) {
-                        row.add("good", Binary.fromConstantByteArray(text));
-                        row.add("bad", Binary.fromConstantByteArray(i == rows - 1 ? noise : text));
+                    row.add("good", Binary.fromConstantByteArray(text));
+                    if (i < rows - 1) {
+                        row.add("bad", Binary.fromConstantByteArray(text));
                     }
                 });
         AtomicLong longestRead = new AtomicLong();
@@ -96,12 +70,12 @@ class UnreadableValuesTest {
                 });
         ParquetFiles files = new ParquetFiles(watched, Fixture.SCHEDULER, new ReadCache(Fixture.SCHEDULER, 1 << 20));
 
-        assertThat(files.inspect(NAME, Fixture.schema("good string", "bad binary"))
+        assertThat(files.inspect(NAME, Fixture.schema("good string required", "bad string"))
                         .rows())
                 .isEqualTo(rows);
         assertThat(longestRead.get() <= 4 << 20).isEqualTo(inBlocks);
-        assertThatThrownBy(() -> files.inspect(NAME, Fixture.schema("good string", "bad string")))
-                .hasMessageContainingAll("'bad'", "not UTF-8");
+        assertThatThrownBy(() -> files.inspect(NAME, Fixture.schema("good string", "bad string required")))
+                .hasMessageContainingAll("'bad'", "has nulls");
     }
 
     @Test

@@ -22,7 +22,11 @@ import org.apache.parquet.format.Util;
 public record Trailer(String location, long start, byte[] bytes) {
     static final int MAGIC_BYTES = 4;
     private static final int END_BYTES = Integer.BYTES + MAGIC_BYTES;
-    private static final int FIRST_READ_BYTES = 32 << 10;
+    private static final int LEAST_FIRST_READ_BYTES = 32 << 10;
+    private static final int MOST_FIRST_READ_BYTES = 256 << 10;
+    /** A larger file has more row groups, and so a longer footer. */
+    private static final int FILE_BYTES_PER_BYTE_READ = 4096;
+
     private static final int MAX_METADATA_BYTES = 256 << 20;
     private static final int DECODED_BYTES_PER_BYTE = 8;
 
@@ -48,7 +52,8 @@ public record Trailer(String location, long start, byte[] bytes) {
 
     /** Enough of a file's last bytes to hold a usual trailer. */
     public static byte[] tailOf(StoredFile file, long size) {
-        return file.read(Math.max(0, size - FIRST_READ_BYTES), size);
+        long bytes = Math.max(LEAST_FIRST_READ_BYTES, Math.min(MOST_FIRST_READ_BYTES, size / FILE_BYTES_PER_BYTE_READ));
+        return file.read(Math.max(0, size - bytes), size);
     }
 
     /** The trailer's length, given the file's last bytes. */
@@ -71,9 +76,12 @@ public record Trailer(String location, long start, byte[] bytes) {
     public static Trailer find(StoredFile file, long size, byte[] tail) {
         int length = lengthOf(file, size, tail);
         new HeapRoom("the footer of " + file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
-        byte[] bytes = length <= tail.length
-                ? Arrays.copyOfRange(tail, tail.length - length, tail.length)
-                : file.read(size - length, size);
+        byte[] bytes = new byte[length];
+        int known = Math.min(length, tail.length);
+        System.arraycopy(tail, tail.length - known, bytes, length - known, known);
+        if (known < length) {
+            file.read(size - length, bytes, 0, length - known);
+        }
         return new Trailer(file.location(), size - length, bytes);
     }
 

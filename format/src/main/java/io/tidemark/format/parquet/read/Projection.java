@@ -10,7 +10,6 @@ import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
-import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -20,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ public final class Projection {
 
     private final String location;
     private final Binding binding;
-    private final Footer footer;
+    private final Map<Integer, Instant> safeFrom;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
     private final Deque<Integer> nullLevelsAround = new ArrayDeque<>();
@@ -46,10 +46,20 @@ public final class Projection {
 
     /** Throws {@link DamagedObjectException} if a field has the wrong type or a required one is missing. */
     public Projection(String location, Footer footer, Binding binding, List<Column> columns) {
+        this(location, footer.schema().fields(), footer.safeFrom(), binding, columns);
+    }
+
+    /** @param safeFrom as in {@link Footer} */
+    public Projection(
+            String location,
+            List<FileField> fields,
+            Map<Integer, Instant> safeFrom,
+            Binding binding,
+            List<Column> columns) {
         this.location = location;
         this.binding = binding;
-        this.footer = footer;
-        this.readers = bindAll(columns, footer.schema().fields(), "", true).toArray(FieldReader[]::new);
+        this.safeFrom = safeFrom;
+        this.readers = bindAll(columns, fields, "", true).toArray(FieldReader[]::new);
     }
 
     public List<Source> sources() {
@@ -162,9 +172,10 @@ public final class Projection {
                 throw wrongType(column, field, name);
             }
             sources.add(new Source(field.firstLeaf(), column, neverNull, List.copyOf(nullLevelsAround)));
-            Instant safeFrom = footer.safeFrom().get(leaf.index());
             return new FieldReader.Flat(
-                    first, safeFrom == null ? conversion : new LegacyTimes(conversion, safeFrom), column.required());
+                    first,
+                    Conversions.guarded(conversion, leaf, type, safeFrom.get(leaf.index()), binding.unchecked()),
+                    column.required());
         }
         List<Column> inner = Types.children(type);
         List<FieldReader> children = new ArrayList<>();

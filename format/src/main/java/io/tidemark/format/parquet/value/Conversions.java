@@ -3,6 +3,7 @@ package io.tidemark.format.parquet.value;
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.schema.Type;
+import java.time.Instant;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,20 @@ public final class Conversions {
             case DOUBLE ->
                 kind == Kind.DOUBLE || kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(true) : null;
         };
+    }
+
+    /**
+     * Also fails on the times that a conversion would silently change.
+     *
+     * @param safeFrom set if the column is in the legacy calendar
+     * @param exact false to cut INT96 times to microseconds and to key legacy days as stored, as Iceberg's readers do
+     */
+    public static Conversion guarded(
+            Conversion plain, Leaf leaf, Type type, @Nullable Instant safeFrom, boolean exact) {
+        Conversion whole = exact && leaf.meaning().kind() == Kind.INT96 && type != Type.Primitive.LONG
+                ? new ExactTimes(plain)
+                : plain;
+        return safeFrom == null ? whole : new LegacyTimes(whole, safeFrom, exact);
     }
 
     /** Whether the stored type has values too large for the table's, so that only statistics can show a fit. */

@@ -45,7 +45,8 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             case UINT64 -> signed(LittleEndian.getLong(bytes, start));
             case MILLIS -> Math.multiplyExact(LittleEndian.getLong(bytes, start), THOUSAND);
             case TIME_MILLIS -> LittleEndian.getInt(bytes, start) * THOUSAND;
-            case NANOS, TIME_NANOS -> micros(LittleEndian.getLong(bytes, start));
+            case NANOS -> timestampMicros(LittleEndian.getLong(bytes, start));
+            case TIME_NANOS -> micros(LittleEndian.getLong(bytes, start), "");
             case INT96 ->
                 int96(
                         LittleEndian.getInt(bytes, start + Long.BYTES) - JULIAN_DAY_OF_1970,
@@ -70,9 +71,13 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
         return unsigned;
     }
 
-    private static long micros(long nanos) {
+    static long timestampMicros(long nanos) {
+        return micros(nanos, ". To keep nanoseconds, create the table first, with this column as long");
+    }
+
+    private static long micros(long nanos, String advice) {
         if (nanos % THOUSAND != 0) {
-            throw new ArithmeticException("it is finer than a microsecond");
+            throw new ArithmeticException("it is finer than a microsecond" + advice);
         }
         return nanos / THOUSAND;
     }

@@ -7,10 +7,11 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 
 /**
- * Fails on a day or time that its writer counted in the Julian calendar. Imports refuse those, but earlier releases let
- * some in. Keys stay as they are, since indexes already hold them.
+ * Fails on a day or time that its writer counted in the Julian calendar.
+ *
+ * @param keysToo false for files whose index entries may already hold the stored numbers
  */
-public record LegacyTimes(Conversion stored, Instant safeFrom) implements Conversion {
+public record LegacyTimes(Conversion stored, Instant safeFrom, boolean keysToo) implements Conversion {
     @Override
     public Object value(byte[] bytes, int start, int length) {
         Object value = stored.value(bytes, start, length);
@@ -25,6 +26,9 @@ public record LegacyTimes(Conversion stored, Instant safeFrom) implements Conver
 
     @Override
     public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
+        if (keysToo) {
+            value(bytes, start, length);
+        }
         stored.key(bytes, start, length, keys, last);
     }
 

@@ -1,0 +1,105 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.identity.BlockSums;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.ReadChecks;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as one import or commit sees it. {@link ParquetFiles} on it read each footer once, however often they are
+ * asked about a file. They read pages only of the small files that fit an allowance for the whole take-in.
+ */
+public final class TakeIn extends ForwardingStore {
+    /** Below it some node would trust a file whose values nobody has checked, so doubtful columns are still read. */
+    public static final int FEATURE_LEVEL = 4;
+
+    /** Enough for a commit's keys to need no second read of their footers, and too little to empty a cache. */
+    private static final long CACHED_FOOTER_BYTES = 16 << 20;
+
+    private record Version(String location, @Nullable String etag) {}
+
+    private final boolean defersChecks;
+    private final Map<Version, byte[]> wholeFiles = new ConcurrentHashMap<>();
+    private final Map<String, Survey> surveys = new ConcurrentHashMap<>();
+    private final Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
+    private long pageBytesLeft;
+    private long footerBytesLeft = CACHED_FOOTER_BYTES;
+
+    private TakeIn(ObjectStore store, boolean defersChecks, long pageBytes) {
+        super(store);
+        this.defersChecks = defersChecks;
+        this.pageBytesLeft = pageBytes;
+    }
+
+    /** @param level the table's feature level */
+    public static TakeIn of(ObjectStore store, int level) {
+        return new TakeIn(store, level >= FEATURE_LEVEL, BlockSums.SMALL_FILE_BYTES);
+    }
+
+    /** A worker's part of a take-in, whose allowance is the server's to spend. */
+    public static TakeIn partOf(ObjectStore store, boolean defersChecks) {
+        return new TakeIn(store, defersChecks, 0);
+    }
+
+    public boolean defersChecks() {
+        return defersChecks;
+    }
+
+    public boolean hasSurveyed(String location) {
+        return surveys.containsKey(location);
+    }
+
+    /** All the file's bytes, in one request, or null if the allowance does not cover them. */
+    byte @Nullable [] wholeIfAllowed(StoredFile file, long size) {
+        Version version = new Version(file.location(), file.etag());
+        if (!wholeFiles.containsKey(version) && spendOnPages(size)) {
+            wholeFiles.put(version, file.read(0, size));
+        }
+        return wholeFiles.get(version);
+    }
+
+    boolean holds(StoredFile file) {
+        return wholeFiles.containsKey(new Version(file.location(), file.etag()));
+    }
+
+    private synchronized boolean spendOnPages(long bytes) {
+        boolean allowed = bytes <= pageBytesLeft;
+        pageBytesLeft -= allowed ? bytes : 0;
+        return allowed;
+    }
+
+    synchronized boolean mayCacheFooter(long bytes) {
+        footerBytesLeft -= bytes;
+        return footerBytesLeft >= 0;
+    }
+
+    Optional<Survey> surveyOf(String location) {
+        return Optional.ofNullable(surveys.get(location));
+    }
+
+    void keep(Survey survey) {
+        surveys.put(survey.source().location(), survey);
+    }
+
+    /** Most files have the same outline, and one of a wide table is too large to keep for each. */
+    FileOutline shared(FileOutline outline) {
+        return outlines.computeIfAbsent(outline, same -> same);
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        byte[] whole = wholeFiles.get(new Version(slice.location(), etag));
+        if (whole == null || slice.offset() + slice.length() > whole.length) {
+            super.read(slice, etag, target, targetOffset);
+        } else {
+            ReadChecks.requireValid(slice, target, targetOffset);
+            System.arraycopy(whole, (int) slice.offset(), target, targetOffset, (int) slice.length());
+        }
+    }
+}

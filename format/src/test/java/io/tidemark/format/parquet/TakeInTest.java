@@ -1,0 +1,171 @@
+package io.tidemark.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ReadCache;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.temporal.JulianFields;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.io.api.Binary;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A take-in reads footers. What only the pages show is left to whoever reads them. */
+class TakeInTest {
+    private static final String NAME = "a.parquet";
+    private static final String FIELDS = "optional int64 id; optional binary text (STRING); optional int96 at;";
+    private static final Schema SCHEMA = Fixture.schema("id long required", "text string", "at timestamptz");
+    private static final int ROW_BYTES = 4000;
+    private static final int ROWS_OF_A_LARGE_FILE = 1100;
+    private static final NanoTime ORDINARY = time(2027, 0);
+
+    private final Fixture fixture = new Fixture();
+    private final CountingStore counted = new CountingStore(fixture.store);
+    private final ReadCache cache = new ReadCache(Fixture.SCHEDULER, 16 << 20);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLargeFileTakesOneReadHoweverOftenItIsAskedAbout() throws IOException {
+        writeLarge(ORDINARY);
+        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+
+        files.outlineOf(NAME);
+        files.fieldsOf(NAME);
+        ParquetSource source = files.inspect(NAME, SCHEMA);
+
+        assertThat(counted.count(RequestKind.STAT).requests()).isEqualTo(1);
+        assertThat(counted.count(RequestKind.READ)).isEqualTo(new CountingStore.Count(1, 32 << 10, 0));
+        assertThat(source).isEqualTo(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+    }
+
+    @Test
+    void smallFilesShareOneAllowance() throws IOException {
+        write(250, row -> row.append("id", 1L).append("at", ORDINARY), Map.of());
+        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        int count = 20;
+        for (int i = 0; i < count; i++) {
+            fixture.store.put("copy-" + i, fixture.store.get(NAME));
+            files.outlineOf("copy-" + i);
+            files.inspect("copy-" + i, SCHEMA);
+        }
+
+        assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(count);
+        assertThat(counted.count(RequestKind.READ).bytes()).isBetween(3L << 20, (4L << 20) + count * (32 << 10));
+    }
+
+    @Test
+    void aFollowedFileIsNeverReadWhole() throws IOException {
+        write(50, row -> row.append("at", time(2027, 1)), Map.of());
+
+        new ParquetFiles(counted, Fixture.SCHEDULER, cache).inspectFooter(NAME, SCHEMA, fields -> Binding.BY_NAME);
+
+        assertThat(counted.count(RequestKind.READ)).isEqualTo(new CountingStore.Count(1, 32 << 10, 0));
+    }
+
+    @Test
+    void whatStatisticsShowIsStillRefusedAfterASurvey() throws IOException {
+        write(ROWS_OF_A_LARGE_FILE, row -> {}, Map.of());
+        assertRefusedAfterASurvey(SCHEMA, "'id' has nulls");
+
+        write(ROWS_OF_A_LARGE_FILE, row -> row.append("id", Long.MAX_VALUE), Map.of());
+        assertRefusedAfterASurvey(Fixture.schema("id int", "text string", "at timestamptz"), "does not fit int");
+    }
+
+    @Test
+    void nanosecondsFailOnlyTheReadsOfTheirColumn() throws IOException {
+        writeLarge(time(2027, 1));
+        assertFailsOnlyItsColumn("finer than a microsecond");
+    }
+
+    @Test
+    void aJulianTimeFailsOnlyTheReadsOfItsColumn() throws IOException {
+        write(
+                ROWS_OF_A_LARGE_FILE,
+                row -> row.append("id", 1L).append("at", time(1500, 0)),
+                Map.of("org.apache.spark.version", "2.4.8"));
+        assertFailsOnlyItsColumn("Julian");
+    }
+
+    @Test
+    void aTimeThatArrowWouldMisreadIsFoundWhenTheFileIsHandedOut() throws IOException {
+        MisreadFiles misread = new MisreadFiles(fixture.files, Fixture.SCHEDULER, cache);
+        for (int year : List.of(9999, 2027)) {
+            writeLarge(time(year, 0));
+            ParquetSource source = takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA);
+            assertThat(misread.among(Stream.of(source), SCHEMA)).hasSize(year == 9999 ? 1 : 0);
+        }
+    }
+
+    @Test
+    void besideOlderNodesDoubtfulColumnsAreStillRead() throws IOException {
+        writeLarge(ORDINARY);
+        assertThat(takingIn(3).inspect(NAME, SCHEMA).binding().unchecked()).isFalse();
+        assertThat(counted.count(RequestKind.READ).bytes()).isLessThan(64 << 10);
+
+        writeLarge(time(2027, 1));
+        ParquetFiles files = takingIn(3);
+        files.outlineOf(NAME);
+        assertThatThrownBy(() -> files.inspect(NAME, SCHEMA)).hasMessageContaining("finer than a microsecond");
+    }
+
+    private void assertRefusedAfterASurvey(Schema schema, String problem) {
+        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        files.outlineOf(NAME);
+        assertThatThrownBy(() -> files.inspect(NAME, schema)).hasMessageContainingAll(NAME, problem);
+    }
+
+    private void assertFailsOnlyItsColumn(String problem) {
+        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        files.outlineOf(NAME);
+        ParquetReader reader = fixture.files.open(files.inspect(NAME, SCHEMA));
+        List<Column> others = SCHEMA.columns().subList(0, 2);
+        List<Column> time = SCHEMA.columns().subList(2, 3);
+
+        assertThat(Fixture.scan(reader, others)).hasSize(ROWS_OF_A_LARGE_FILE);
+        assertThat(Fixture.keys(reader, others)).hasSize(ROWS_OF_A_LARGE_FILE);
+        assertThatThrownBy(() -> Fixture.scan(reader, time)).hasMessageContainingAll(NAME, problem);
+        assertThatThrownBy(() -> Fixture.keys(reader, time)).hasMessageContainingAll(NAME, problem);
+        assertThatThrownBy(() -> reader.fetch(time, new int[] {5})).hasMessageContainingAll(NAME, problem);
+    }
+
+    private ParquetFiles takingIn(int level) {
+        return new ParquetFiles(TakeIn.of(counted, level), Fixture.SCHEDULER, cache);
+    }
+
+    private static NanoTime time(int year, long nanos) {
+        return new NanoTime((int) LocalDate.of(year, 1, 31).getLong(JulianFields.JULIAN_DAY), nanos);
+    }
+
+    private void writeLarge(NanoTime time) throws IOException {
+        write(ROWS_OF_A_LARGE_FILE, row -> row.append("id", 1L).append("at", time), Map.of());
+    }
+
+    private void write(int rows, Consumer<Group> fill, Map<String, String> notes) throws IOException {
+        Random random = new Random(1);
+        fixture.writeForeign(
+                folder.resolve(NAME), FIELDS, options -> options.withExtraMetaData(notes), rows, (row, i) -> {
+                    byte[] noise = new byte[ROW_BYTES];
+                    random.nextBytes(noise);
+                    fill.accept(row.append(
+                            "text",
+                            Binary.fromString(
+                                    Base64.getEncoder().encodeToString(noise).substring(0, ROW_BYTES))));
+                });
+    }
+}
