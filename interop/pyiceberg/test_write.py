@@ -27,7 +27,7 @@ class WriteTest(TableTest):
         catalog().create_table(self.identifier, SCHEMA)
 
         def append(writer: int) -> None:
-            table = catalog(writer % 2).load_table(self.identifier)
+            table = catalog(writer % 2, warehouse="writers").load_table(self.identifier)
             for batch in range(5):
                 table.append(rows(**{f"w{writer}b{batch}": batch}))
 
@@ -37,6 +37,16 @@ class WriteTest(TableTest):
             list(done)
         self.assertEqual(len(self.own_rows()), 20)
         self.assertTrue(call("POST", self.path + "/indexes/by_id/verify", {})["exact"])
+
+    def test_a_stale_overwrite_or_upsert_that_found_no_rows_conflicts(self) -> None:
+        catalog().create_table(self.identifier, SCHEMA)
+        first, overwriting, upserting = (self.load() for _ in range(3))
+        first.append(rows(a=1))
+        with self.assertRaises(CommitFailedException):
+            overwriting.overwrite(rows(a=2), "id = 'a'")
+        with self.assertRaises(CommitFailedException):
+            upserting.upsert(rows(a=3), join_cols=["id"])
+        self.assertEqual(self.own_rows(), rows(a=1).to_pylist())
 
     def test_an_append_that_notes_its_progress_is_not_rebased(self) -> None:
         table = catalog().create_table(self.identifier, SCHEMA)

@@ -22,6 +22,9 @@ import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
+import io.tidemark.iceberg.write.Cookies;
+import io.tidemark.iceberg.write.Handle;
+import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
@@ -47,14 +50,18 @@ import org.slf4j.LoggerFactory;
 public final class IcebergCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(IcebergCatalog.class);
 
+    /** Where the server mounts the catalog. */
+    public static final String MOUNT = "/iceberg";
+
     private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
     private record Call(
+            String path,
             Identifier id,
             Map<String, String> query,
             ClientKind client,
             Dialect dialect,
-            boolean deletesAfter503,
+            Map<String, String> headers,
             byte[] body,
             Caller caller,
             LongConsumer memory) {
@@ -65,6 +72,17 @@ public final class IcebergCatalog {
         /** The table that the body of a request to create or register one names. */
         Identifier named() {
             return new Identifier(id.namespace(), Json.read("table", () -> JsonUtil.getString("name", json())));
+        }
+
+        Optional<Handle> handle() {
+            return Handle.in(Cookies.of(headers));
+        }
+
+        /** Tells the client what it has now seen of the table. */
+        Reply leaving(Handle handle, Reply reply) {
+            String tables = path.replaceFirst("(/namespaces/[^/]+/(?:tables/[^/]+)?).*", "$1");
+            return reply.withCookie(
+                    handle.asCookie(MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables)));
         }
 
         JsonNode json() {
@@ -109,10 +127,18 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
         routes.put(
                 Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
-                call -> Reply.of(followed(call.table())
-                        .map(table -> table.plan(call.json(), planning(call)))
-                        .orElseGet(() -> new ScanPlanner(planning(call))
-                                .plan(CatalogTable.open(server, call.table()), call.json()))));
+                call -> afterRead(
+                        call,
+                        Reply.of(followed(call.table())
+                                .map(table -> table.plan(call.json(), planning(call)))
+                                .orElseGet(() -> new ScanPlanner(planning(call))
+                                        .plan(CatalogTable.open(server, call.table()), call.json())))));
+        // A report is all that shows the scan of a client that plans for itself.
+        routes.put(
+                Endpoint.V1_REPORT_METRICS,
+                call -> call.json().path("report-type").asText().equals("scan-report")
+                        ? afterRead(call, Reply.NO_CONTENT)
+                        : Reply.NO_CONTENT);
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(followed(call.table())
@@ -136,11 +162,12 @@ public final class IcebergCatalog {
             LongConsumer memory) {
         try {
             Call call = new Call(
+                    path,
                     new Identifier(Identifier.DEFAULT_NAMESPACE, ""),
                     query,
                     ClientKind.of(headers),
                     ClientKind.dialectOf(headers),
-                    ClientKind.deletesFilesAfter503(headers),
+                    headers,
                     body,
                     caller,
                     memory);
@@ -197,11 +224,12 @@ public final class IcebergCatalog {
                 .map(route -> inIcebergTerms(
                         route,
                         new Call(
+                                path,
                                 id,
                                 call.query,
                                 client,
                                 call.dialect,
-                                call.deletesAfter503,
+                                call.headers,
                                 call.body,
                                 call.caller,
                                 call.memory)))
@@ -286,8 +314,21 @@ public final class IcebergCatalog {
 
     private Reply commit(Call call) {
         FollowedTable.refuseWrite(server, call.table());
-        Optional<TableCommitter.Appended> appended =
-                committer.commit(call.table(), call.json(), call.caller, call.deletesAfter503);
+        Sender sender = new Sender(
+                call.caller,
+                call.handle().orElse(null),
+                call.client == ClientKind.WRITER,
+                ClientKind.deletesFilesAfter503(call.headers));
+        Optional<TableCommitter.Appended> appended;
+        try {
+            appended = committer.commit(call.table(), call.json(), sender);
+        } catch (TidemarkException e) {
+            // The client sends no repeat after this, and its next statement must not inherit the read.
+            if (e.code() == ErrorCode.INVALID && sender.handle() instanceof Handle handle) {
+                return call.leaving(handle.withNoRead(), Reply.error(e));
+            }
+            throw e;
+        }
         try {
             return loadAfterChange(call.table(), call);
         } catch (RuntimeException e) {
@@ -295,7 +336,8 @@ public final class IcebergCatalog {
             TableCommitter.Appended done = appended.orElseThrow(() -> e);
             LOG.warn("Confirming an append to table '{}', which cannot be loaded", call.table(), e);
             TableLoader.Loaded receipt = loader.receipt(done.table(), done.snapshot());
-            return loaded(receipt.metadata(), receipt.location(), call.client);
+            return call.leaving(
+                    Handle.of(receipt.metadata()), loaded(receipt.metadata(), receipt.location(), call.client));
         }
     }
 
@@ -331,7 +373,19 @@ public final class IcebergCatalog {
                 && call.dialect == Dialect.JAVA
                 && occasion == Occasion.OPEN
                 && loader.needsPlans(server, table);
-        return loaded(loaded.metadata(), loaded.location(), needsPlans ? ClientKind.PLANNING : call.client);
+        Handle anew = Handle.of(loaded.metadata());
+        return call.leaving(
+                call.handle()
+                        .filter(_ -> occasion == Occasion.REFRESH)
+                        .map(open -> open.refreshedTo(anew))
+                        .orElse(anew),
+                loaded(loaded.metadata(), loaded.location(), needsPlans ? ClientKind.PLANNING : call.client));
+    }
+
+    private static Reply afterRead(Call call, Reply reply) {
+        return call.handle()
+                .map(handle -> call.leaving(handle.afterRead(), reply))
+                .orElse(reply);
     }
 
     private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {

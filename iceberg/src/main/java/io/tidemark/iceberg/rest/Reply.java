@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -19,6 +20,12 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
 
     static Reply of(JsonNode body) {
         return new Reply(200, JSON, Json.bytes(body));
+    }
+
+    Reply withCookie(String cookie) {
+        Map<String, String> all = new HashMap<>(headers);
+        all.put("Set-Cookie", cookie);
+        return new Reply(status, all, body);
     }
 
     /** Routes that are not of Iceberg's protocol report errors as the rest of the HTTP API does. */

@@ -25,6 +25,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ final class Append {
 
     private static final int PARALLEL_READS = 16;
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
+
+    /** The data files as they will be committed, and the commit of them on any terms. */
+    record Prepared(List<ParquetSource> files, Function<SnapshotTerms, Commit> commit) {}
 
     private final List<org.apache.iceberg.Snapshot> snapshots;
     private final AppendSummary summary;
@@ -83,7 +87,7 @@ final class Append {
     }
 
     /** Decides which commits since the client's parent snapshot refuse this one: all, those of its own job, or none. */
-    SnapshotTerms terms(TableState state, List<UpdateRequirement> requirements) {
+    SnapshotTerms terms(TableState state, List<UpdateRequirement> requirements, Sender sender) {
         Long parent = snapshots.getFirst().parentId();
         for (UpdateRequirement requirement : requirements) {
             if (requirement instanceof AssertRefSnapshotID ref && !Objects.equals(ref.snapshotId(), parent)) {
@@ -92,12 +96,39 @@ final class Append {
                         "an append continues from the current one");
             }
         }
-        // Deletes of an unknown writer may rest on rows that it has read.
-        boolean rebased = (summary.job().isPresent() || (summary.blind() && onlyAppends()))
-                && !"false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
-        return terms(
-                rebased ? null : instantOf(parent, state),
-                summary.job().isPresent() ? instantOf(parent, state) : Long.MAX_VALUE);
+        long base = instantOf(parent, state);
+        String rebase = state.header().properties().get(ServedProperties.REBASE_APPENDS);
+        if ("false".equals(rebase) && summary.rebasesItself() && readOf(state, sender) instanceof Long readAt) {
+            new WritesSince(state, readAt).requireNone();
+        }
+        boolean rebased = !"false".equals(rebase)
+                && (summary.job().isPresent() || isBlind(state, base, sender, "true".equals(rebase)));
+        return terms(rebased ? null : base, summary.job().isPresent() ? base : Long.MAX_VALUE);
+    }
+
+    /**
+     * An overwrite or a merge that finds nothing to replace comes as an append too. So an append is taken for blind only if
+     * someone has said so, or if its client would answer a conflict by sending it again.
+     */
+    private boolean isBlind(TableState state, long base, Sender sender, boolean tableSaysSo) {
+        if (!summary.blind() || !onlyAppends()) {
+            return false;
+        }
+        if (readOf(state, sender) instanceof Long readAt) {
+            // Had it checked its read against later commits, that file would have stopped it.
+            return summary.rebasesItself() && new WritesSince(state, readAt).addedAFileBy(base);
+        }
+        return summary.rebasesItself() || summary.ofStream() || sender.onlyWrites() || tableSaysSo;
+    }
+
+    /** The instant after which no other commit may have written one of its keys. */
+    @Nullable
+    Long keysUnwrittenSince(TableState state, Sender sender) {
+        return state.schema().keyed() && summary.byEngine() && summary.rebasesItself() ? readOf(state, sender) : null;
+    }
+
+    private @Nullable Long readOf(TableState state, Sender sender) {
+        return summary.ofStream() ? null : sender.readOf(state);
     }
 
     SnapshotTerms termsInNewTable() {
@@ -133,7 +164,7 @@ final class Append {
                 Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots)));
     }
 
-    Commit toCommit(NodeContext context, TableSpec table, ClientFiles files, SnapshotTerms terms, OwnCopies copies) {
+    Prepared prepare(NodeContext context, TableSpec table, ClientFiles files, OwnCopies copies) {
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }
@@ -157,8 +188,14 @@ final class Append {
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
-        return new Commit(
-                requestId(), parts, usedUp, true, new CatalogFiles(table.id(), kept, null, terms, after.size()));
+        return new Prepared(
+                kept,
+                terms -> new Commit(
+                        requestId(),
+                        parts,
+                        usedUp,
+                        true,
+                        new CatalogFiles(table.id(), kept, null, terms, after.size())));
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

@@ -13,8 +13,10 @@ import org.apache.iceberg.SnapshotSummary;
  * to append by reading earlier notes, so its append is not blind.
  *
  * @param notes the entries that the writer added to Iceberg's own
+ * @param rebasesItself Iceberg Java made it, which answers a conflict by committing the same files on the newer snapshot
+ * @param byEngine it is the result of a statement, which may have been an insert of only the keys that it did not find
  */
-record AppendSummary(Map<String, String> notes) {
+record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine) {
     private static final Pattern ROUTINE = Pattern.compile("(added|total|manifests)-.*|changed-partition-count"
             + "|entries-processed|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version"
             + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)");
@@ -28,16 +30,24 @@ record AppendSummary(Map<String, String> notes) {
     static AppendSummary of(List<org.apache.iceberg.Snapshot> snapshots) {
         Map<String, String> notes = new TreeMap<>();
         snapshots.forEach(snapshot -> notes.putAll(snapshot.summary()));
+        boolean rebasesItself = notes.getOrDefault("iceberg-version", "").startsWith("Apache Iceberg");
+        boolean byEngine = notes.containsKey("engine-name")
+                || notes.containsKey("spark.app.id")
+                || notes.containsKey("trino_query_id");
         notes.keySet().removeIf(name -> ROUTINE.matcher(name).matches());
         if (notes.toString().length() > MAX_CHARACTERS) {
             throw Updates.refuse("keep the snapshot's properties", "they are over " + MAX_CHARACTERS + " characters");
         }
-        return new AppendSummary(notes);
+        return new AppendSummary(notes, rebasesItself, byEngine);
     }
 
     /** Spark's streaming writer reads earlier snapshots only to skip a repeated epoch, which the request id does too. */
     boolean blind() {
         return Set.of(QUERY, EPOCH).containsAll(notes.keySet());
+    }
+
+    boolean ofStream() {
+        return notes.containsKey(QUERY) || job().isPresent();
     }
 
     /** Flink commits a checkpoint with no deletes as an overwrite if it is due together with one that has some. */

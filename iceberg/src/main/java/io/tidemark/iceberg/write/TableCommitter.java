@@ -48,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Turns each of a client's commits into one record of the timeline, or refuses the whole of it. */
 public final class TableCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(TableCommitter.class);
+    private static final int MOST_TRIES = 32;
     private static final Pattern TABLE_ID = Pattern.compile("[0-9a-f]{32}");
 
     private final NodeContext context;
@@ -85,17 +86,17 @@ public final class TableCommitter {
     /** @param snapshot as the client sent it */
     public record Appended(TableHeader table, org.apache.iceberg.Snapshot snapshot) {}
 
-    /** Returns the append that is now in the table, if the commit had one. See {@link OwnCopies} for the flag. */
-    public Optional<Appended> commit(String table, JsonNode body, Caller caller, boolean deletesAfter503) {
+    /** Returns the append that is now in the table, if the commit had one. */
+    public Optional<Appended> commit(String table, JsonNode body, Sender sender) {
         UpdateTableRequest request = Json.read("commit", () -> UpdateTableRequestParser.fromJson(body));
         Updates updates = new Updates(request.updates());
         try {
             TableHeader header;
             if (request.requirements().stream().anyMatch(AssertTableDoesNotExist.class::isInstance)) {
-                header = createStaged(table, updates, caller, deletesAfter503);
+                header = createStaged(table, updates, sender);
             } else {
                 TableState state = server.table(table);
-                update(state, updates, request.requirements(), caller, deletesAfter503);
+                update(state, updates, request.requirements(), sender);
                 header = state.header();
             }
             return updates.snapshots.reversed().stream().findFirst().map(last -> new Appended(header, last));
@@ -108,7 +109,7 @@ public final class TableCommitter {
     }
 
     /** The table appears with its first rows, or not at all. */
-    private TableHeader createStaged(String name, Updates updates, Caller caller, boolean deletesAfter503) {
+    private TableHeader createStaged(String name, Updates updates, Sender sender) {
         String id = Objects.requireNonNullElse(updates.uuid, "").replace("-", "");
         if (updates.schema == null || !TABLE_ID.matcher(id).matches()) {
             throw Updates.refuse("create table '" + name + "'", "the commit needs a schema and a UUID");
@@ -123,7 +124,7 @@ public final class TableCommitter {
                     if (server.findTable(name).isPresent()) {
                         throw ErrorCode.REFUSED.error("Requirement failed: table already exists");
                     }
-                    FreeName vacancy = server.vacancy(name, caller);
+                    FreeName vacancy = server.vacancy(name, sender.caller());
                     if (updates.snapshots.isEmpty()) {
                         server.createTable(vacancy, header, List.of());
                         return;
@@ -133,27 +134,18 @@ public final class TableCommitter {
                     if (!files.deletes().isEmpty()) {
                         throw Append.refuseOperation(append.last());
                     }
+                    server.fileRoom().require(files.data().size());
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
+                    Append.Prepared prepared = append.prepare(
+                            context, empty, files, new OwnCopies(context, header, sender.deletesAfter503()));
                     server.createTable(
-                            vacancy,
-                            header,
-                            List.of(append.toCommit(
-                                    context,
-                                    empty,
-                                    files,
-                                    append.termsInNewTable(),
-                                    new OwnCopies(context, header, deletesAfter503))));
+                            vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable())));
                     discard(files);
                 });
         return header;
     }
 
-    private void update(
-            TableState state,
-            Updates updates,
-            List<UpdateRequirement> requirements,
-            Caller caller,
-            boolean deletesAfter503) {
+    private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Sender sender) {
         // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
         Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
         if (append != null && append.committedIn(state)) {
@@ -171,18 +163,24 @@ public final class TableCommitter {
                 || !change.removed().isEmpty();
         if (append == null) {
             if (alters) {
-                server.execute(state, new AlterTable(change), caller);
+                server.execute(state, new AlterTable(change), sender.caller());
             }
             return;
         }
         if (alters) {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
-        SnapshotTerms terms = append.terms(state, requirements);
-        OwnCopies copies = new OwnCopies(context, state.header(), deletesAfter503);
+        SnapshotTerms terms = append.terms(state, requirements, sender);
+        OwnCopies copies = new OwnCopies(context, state.header(), sender.deletesAfter503());
         try {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.execute(state, append.toCommit(context, state.spec(), files, terms, copies), caller);
+            server.fileRoom().require(files.data().size());
+            Append.Prepared prepared = append.prepare(context, state.spec(), files, copies);
+            if (append.keysUnwrittenSince(state, sender) instanceof Long readAt) {
+                commitUnlessKeysWritten(state, readAt, prepared, terms, sender.caller());
+            } else {
+                server.execute(state, prepared.commit().apply(terms), sender.caller());
+            }
             discard(files);
         } catch (TidemarkException e) {
             // The first copy of a repeated request takes the manifests with it, and later the files.
@@ -196,6 +194,32 @@ public final class TableCommitter {
                                     + e.getMessage(),
                             e)
                     : e;
+        }
+    }
+
+    /** Each try compares the keys with those of the commits since the last, and holds only if no further one comes. */
+    private void commitUnlessKeysWritten(
+            TableState atArrival, long readAt, Append.Prepared append, SnapshotTerms terms, Caller caller) {
+        long compared = readAt;
+        for (int tries = 1; ; tries++) {
+            TableState now = server.findTable(atArrival.name())
+                    .filter(table -> table.id().equals(atArrival.id()))
+                    .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The table was dropped during the commit"));
+            new WritesSince(now, compared).requireNoKeyOf(append.files(), context);
+            compared = now.instant();
+            long unchangedSince = Objects.requireNonNullElse(terms.unchangedSince(), compared);
+            try {
+                server.execute(
+                        atArrival,
+                        append.commit()
+                                .apply(new SnapshotTerms(terms.id(), terms.summary(), unchangedSince, terms.writer())),
+                        caller);
+                return;
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.REFUSED || terms.unchangedSince() != null || tries == MOST_TRIES) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -24,7 +24,9 @@ public final class WritersProgress {
         for (Snapshot snapshot :
                 state.snapshots().headMap(firstRecorded).descendingMap().values()) {
             if (!snapshot.summary().isEmpty() && writers.last().size() + last.size() < Writers.MOST_OF_A_KIND) {
-                new AppendSummary(snapshot.summary()).job().ifPresent(job -> last.putIfAbsent(job, snapshot));
+                new AppendSummary(snapshot.summary(), false, false)
+                        .job()
+                        .ifPresent(job -> last.putIfAbsent(job, snapshot));
             }
         }
         last.putAll(writers.last());

@@ -18,7 +18,7 @@ import java.util.Map;
 
 /** Hands everything below {@code /iceberg} to the catalog, whose clients expect errors in a shape of their own. */
 public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLatencies latencies) {
-    private static final String PREFIX = "/iceberg";
+    private static final String PREFIX = IcebergCatalog.MOUNT;
 
     List<Route> routes() {
         return List.of(Route.of(Route.ANY_METHOD, PREFIX + "/*", Lane.CATALOG, this::handle)

@@ -1,0 +1,20 @@
+package io.tidemark.iceberg.write;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+
+/** Those of one request. Iceberg Java and PyIceberg both return the cookies that they are given. */
+public record Cookies(String header) {
+    public static Cookies of(Map<String, String> headers) {
+        return new Cookies(headers.getOrDefault("cookie", ""));
+    }
+
+    Optional<String> get(String name) {
+        return Arrays.stream(header.split(";"))
+                .map(String::strip)
+                .filter(cookie -> cookie.startsWith(name + "="))
+                .map(cookie -> cookie.substring(name.length() + 1))
+                .findFirst();
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.iceberg.write;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * What others have committed since a client read the table. Its refusals are final, since Iceberg Java answers a conflict
+ * by sending the same rows again.
+ */
+record WritesSince(TableState table, long readAt) {
+    private static final int PARALLEL_READS = 16;
+    private static final long MOST_HELD_KEYS = 8 << 20;
+
+    /** Whether one of them, up to the instant, added a file that no filter can rule out. */
+    boolean addedAFileBy(long instant) {
+        return instant > readAt
+                && added(instant).anyMatch(file -> file.binding().constants().isEmpty());
+    }
+
+    void requireNone() {
+        if (!table.snapshots().isEmpty()
+                && table.snapshots().lastEntry().getValue().lastWrite() > readAt) {
+            throw conflict("has committed");
+        }
+    }
+
+    /** An append replaces the rows of its keys, and its statement may have chosen those keys because it found no such rows. */
+    void requireNoKeyOf(List<ParquetSource> own, NodeContext context) {
+        if (table.snapshots().isEmpty()) {
+            return;
+        }
+        Snapshot oldest = table.snapshots().firstEntry().getValue();
+        List<ParquetSource> others = added(table.instant()).toList();
+        boolean holdsOwn = rowsOf(own) <= rowsOf(others);
+        List<ParquetSource> held = holdsOwn ? own : others;
+        long rows = rowsOf(held);
+        if ((oldest.parentId() != 0 && oldest.lastWrite() > readAt) || rows > MOST_HELD_KEYS) {
+            throw conflict("may have written one of its keys");
+        }
+        if (rows > 0
+                && HeapGate.during(
+                        context.scheduler(),
+                        rows * Long.BYTES,
+                        "the keys of an append",
+                        () -> shareAKey(held, holdsOwn ? others : own, context))) {
+            throw conflict("has written one of its keys");
+        }
+    }
+
+    /** By hashes, since a chance match only makes the client run its statement again. */
+    private boolean shareAKey(List<ParquetSource> few, List<ParquetSource> many, NodeContext context) {
+        long[] held = new long[(int) rowsOf(few)];
+        AtomicInteger filled = new AtomicInteger();
+        readHashes(
+                few, context, batch -> System.arraycopy(batch, 0, held, filled.getAndAdd(batch.length), batch.length));
+        Arrays.sort(held);
+        AtomicBoolean shared = new AtomicBoolean();
+        readHashes(many, context, batch -> {
+            if (Arrays.stream(batch).anyMatch(hash -> Arrays.binarySearch(held, hash) >= 0)) {
+                shared.set(true);
+            }
+        });
+        return shared.get();
+    }
+
+    private void readHashes(List<ParquetSource> files, NodeContext context, Consumer<long[]> batches) {
+        context.scheduler().map(files, PARALLEL_READS, file -> {
+            context.parquet()
+                    .open(file)
+                    .readKeys(table.schema().keyColumns(), keys -> batches.accept(KeyHash.ofAll(keys)));
+            return file;
+        });
+    }
+
+    private Stream<ParquetSource> added(long through) {
+        return table.snapshots().tailMap(readAt, false).values().stream()
+                .takeWhile(snapshot -> snapshot.instant() <= through)
+                .filter(snapshot -> !snapshot.compaction())
+                .flatMap(snapshot -> table.files().addedAt(snapshot.instant()).stream())
+                .map(DataFile::source);
+    }
+
+    private static long rowsOf(List<ParquetSource> files) {
+        return files.stream().mapToLong(ParquetSource::rows).sum();
+    }
+
+    private static TidemarkException conflict(String what) {
+        return ErrorCode.INVALID.error("Cannot commit the append: since this client read the table, another writer "
+                + what + ". Nothing was changed. Run the statement again.");
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+/** A client of Iceberg Java appends after it has scanned the table, while another writer commits. */
+class ReadThenAppendTest extends WithJavaCatalog {
+    private static final Schema SCHEMA = new Schema(
+            Types.NestedField.optional(1, "id", Types.IntegerType.get()),
+            Types.NestedField.optional(2, "v", Types.StringType.get()));
+    private static final Map<String, String> KEYED = Map.of("tidemark.key", "id");
+
+    @Test
+    void aStatementReplacesNoRowThatCameAfterItsRead() throws IOException {
+        Table table = create("merged", KEYED);
+        scan(table);
+        otherWrites("merged", 1);
+        otherWrites("merged", 2);
+        cluster.client.table("merged").compact();
+        assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
+                .isInstanceOf(BadRequestException.class)
+                .hasMessageContaining("has written one of its keys");
+        assertThat(cluster.scan("merged")).contains(List.of("1", "other"));
+
+        insert(table.newAppend(), table, 1);
+        assertThat(cluster.scan("merged")).contains(List.of("1", "own"));
+    }
+
+    @Test
+    void otherKeysPassAndSoDoesAStatementThatOpensTheTableAgain() throws IOException {
+        Table table = create("apart", KEYED);
+        scan(table);
+        otherWrites("apart", 1);
+        insert(table.newAppend(), table, 2);
+
+        scan(table);
+        otherWrites("apart", 3);
+        Table reopened = catalog.loadTable(name("apart"));
+        insert(reopened.newAppend(), reopened, 3);
+        assertThat(cluster.scan("apart")).contains(List.of("1", "other"), List.of("2", "own"), List.of("3", "own"));
+    }
+
+    @Test
+    void aTableCanForbidEveryCommitSinceTheRead() throws IOException {
+        Table table = create("strict", Map.of("tidemark.rebase-appends", "false"));
+        scan(table);
+        otherWrites("strict", 1);
+        assertThatThrownBy(() -> insert(table.newAppend(), table, 2)).isInstanceOf(BadRequestException.class);
+    }
+
+    @Test
+    void aClientThatMayCheckItsReadHearsOfACommitThatCameAfterItsCheck() throws IOException {
+        Table table = create("checked", Map.of());
+        scan(table);
+        assertThatThrownBy(() -> insertJustAfterAnother(table, "checked")).isInstanceOf(CommitFailedException.class);
+        // It goes on though it has now seen that commit, so it checks nothing, and a busy table must not starve it.
+        insertJustAfterAnother(table, "checked");
+        assertThat(cluster.scan("checked")).containsOnlyOnce(List.of("2", "own"));
+    }
+
+    private static void insertJustAfterAnother(Table table, String name) throws IOException {
+        TableOperations operations = ((HasTableOperations) table).operations();
+        TableMetadata base = operations.refresh();
+        Transaction staged = table.newTransaction();
+        insert(staged.newAppend(), table, 2);
+        otherWrites(name, 1);
+        operations.commit(base, ((BaseTransaction) staged).currentMetadata());
+    }
+
+    private static Table create(String name, Map<String, String> properties) throws IOException {
+        Table table = catalog.buildTable(name(name), SCHEMA)
+                .withProperties(properties)
+                .create();
+        insert(table.newAppend(), table, 0);
+        return table;
+    }
+
+    private static void scan(Table table) throws IOException {
+        try (var tasks = table.newScan().planFiles()) {
+            assertThat(tasks).isNotEmpty();
+        }
+    }
+
+    private static void insert(AppendFiles append, Table table, int id) {
+        append.appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, "own"})))
+                .set("engine-name", "sql")
+                .commit();
+    }
+
+    private static void otherWrites(String name, int id) throws IOException {
+        try (RESTCatalog other = StockClients.connect(cluster.url(1), Map.of())) {
+            Table table = other.loadTable(name(name));
+            table.newAppend()
+                    .appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, "other"})))
+                    .commit();
+        }
+    }
+
+    private static TableIdentifier name(String table) {
+        return TableIdentifier.of("default", table);
+    }
+}
