@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.FileSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -101,6 +102,16 @@ class ArchitectureTest {
                 .haveNameNotMatching(".*\\.(FileSet|CheckpointForm).*")
                 .should()
                 .callMethod(FileSet.class, "byId")
+                .check(CLASSES);
+    }
+
+    @Test
+    void onlyAnIndexKnowsHowItsTermsAreStored() {
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(IndexSpec.class)
+                .should()
+                .callMethod(IndexSpec.class, "columns")
                 .check(CLASSES);
     }
 

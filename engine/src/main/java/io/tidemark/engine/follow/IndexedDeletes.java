@@ -12,6 +12,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -49,7 +50,7 @@ final class IndexedDeletes implements TableSource {
         }
         return term.state().indexes().values().stream()
                 .filter(index -> index.ready() && deletes.stream().allMatch(file -> covers(file, index)))
-                .sorted(Comparator.comparingInt(index -> -index.spec().columns().size()))
+                .sorted(Comparator.comparingInt(index -> -index.spec().terms().size()))
                 .map(index -> through(index, layout, deletes))
                 .filter(Optional::isPresent)
                 .findFirst()
@@ -67,11 +68,13 @@ final class IndexedDeletes implements TableSource {
     }
 
     private static boolean covers(SourceFile deletes, Index index) {
-        return index.spec().columns().stream().map(Column::id).allMatch(deletes.equalityIds()::contains);
+        IndexTerms terms = index.spec().terms();
+        return terms.leadingColumns().size() == terms.size()
+                && terms.leadingColumns().stream().map(Column::id).allMatch(deletes.equalityIds()::contains);
     }
 
     private Optional<Map<Long, RoaringBitmap>> through(Index index, String layout, List<SourceFile> deletes) {
-        List<Column> columns = index.spec().columns();
+        List<Column> columns = index.spec().terms().leadingColumns();
         List<byte[]> keys = new Workers(term)
                 .run(new ReadDeletedKeys(layout, deletes, columns), true)
                 .list();

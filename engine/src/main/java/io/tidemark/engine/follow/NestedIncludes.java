@@ -19,7 +19,7 @@ record NestedIncludes(Term term) {
                 IndexPlanned again = new IndexPlanned(
                         index.plan().requestId(),
                         index.name(),
-                        namesNow(index.spec().columns(), false),
+                        namesNow(index.spec().terms().sources(), false),
                         index.spec().layout(),
                         index.maxRowsPerSecond(),
                         namesNow(included.askedColumns(), false));

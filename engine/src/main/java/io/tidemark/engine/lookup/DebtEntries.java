@@ -7,6 +7,7 @@ import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
@@ -16,16 +17,16 @@ import java.util.Optional;
  * Gives the entries of a file that no run covers yet. Every lookup needs them until a worker has indexed the file, as with
  * each new file of a followed table, so those of a small one are read once and kept.
  */
-record DebtEntries(Readers readers, List<Column> columns, List<Column> carried) {
+record DebtEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private static final int MOST_ROWS_TO_KEEP = 1 << 18;
     private static final int SHARE_OF_CACHE = 16;
 
-    private record Key(ParquetSource origin, List<Column> columns, List<Column> carried) implements CacheKey {}
+    private record Key(ParquetSource origin, IndexTerms terms, List<Column> carried) implements CacheKey {}
 
     void forEach(DataFile file, KeyVisitor visitor) {
         Optional<KeyBatch> kept = file.rows() > MOST_ROWS_TO_KEEP
                 ? Optional.empty()
-                : readers.cache().get(new Key(file.source(), columns, carried), () -> read(file), DebtEntries::bytesOf);
+                : readers.cache().get(new Key(file.source(), terms, carried), () -> read(file), DebtEntries::bytesOf);
         if (kept.isPresent()) {
             kept.get().forEach(0, visitor);
         } else {
@@ -47,7 +48,7 @@ record DebtEntries(Readers readers, List<Column> columns, List<Column> carried) 
     }
 
     private KeyScan scan(DataFile file) {
-        return readers.parquet().open(file.source()).entries(columns, carried);
+        return terms.scan(readers.parquet().open(file.source()), carried);
     }
 
     private static long bytesOf(Optional<KeyBatch> kept) {

@@ -6,8 +6,8 @@ import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
-import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,7 @@ final class DebtScan {
 
     private static final int POSITION_BITS = Integer.numberOfTrailingZeros(MAX_ROWS_TO_KEEP);
 
-    private record HashesKey(ParquetSource origin, List<Column> columns) implements CacheKey {}
+    private record HashesKey(ParquetSource origin, IndexTerms terms) implements CacheKey {}
 
     private final Readers readers;
     private final IndexSpec index;
@@ -35,7 +35,7 @@ final class DebtScan {
     /** As from a run, the positions for a hash index are only candidates. */
     void find(DataFile file, IntConsumer positions) {
         if (index.layout() != Layout.HASH || file.rows() > MAX_ROWS_TO_KEEP) {
-            new DebtEntries(readers, index.columns(), List.of()).forEach(file, (position, bytes, start, end) -> {
+            new DebtEntries(readers, index.terms(), List.of()).forEach(file, (position, bytes, start, end) -> {
                 if (ranges.contains(bytes, start, end)) {
                     positions.accept(position);
                 }
@@ -44,7 +44,7 @@ final class DebtScan {
         }
         long[] entries = readers.cache()
                 .get(
-                        new HashesKey(file.source(), index.columns()),
+                        new HashesKey(file.source(), index.terms()),
                         () -> sortedEntries(file),
                         kept -> (long) kept.length * Long.BYTES);
         for (KeyRange key : ranges.ranges()) {
@@ -60,10 +60,10 @@ final class DebtScan {
 
     private long[] sortedEntries(DataFile file) {
         long[] entries = new long[file.rows()];
-        readers.forEachKey(
-                file,
-                index.columns(),
-                (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position));
+        index.terms()
+                .scan(readers.parquet().open(file.source()), List.of())
+                .forEach((position, bytes, start, end) ->
+                        entries[position] = entry(KeyHash.of(bytes, start, end), position));
         Arrays.sort(entries);
         return entries;
     }

@@ -109,7 +109,7 @@ final class EntryFinder {
 
     private DataFile scan(DataFile file, KeyRanges ranges, Collector collector) {
         trace.scannedDebt(file);
-        new DebtEntries(view.readers(), spec.columns(), spec.carried()).forEach(file, (position, bytes, start, end) -> {
+        new DebtEntries(view.readers(), spec.terms(), spec.carried()).forEach(file, (position, bytes, start, end) -> {
             if (ranges.contains(bytes, start, end)) {
                 collector.accept(bytes, start, end, file.id(), position);
             }

@@ -5,7 +5,6 @@ import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
-import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.List;
 /** A condition as sorted, disjoint ranges of encoded keys. */
 record KeyRanges(List<KeyRange> ranges) {
     static KeyRanges of(Condition condition, String indexName, IndexSpec index) {
-        KeyEncoder encoder = new KeyEncoder(index.columns());
+        KeyEncoder encoder = index.terms().encoder();
         boolean equality = condition instanceof Condition.In
                 || (condition instanceof Condition.Encoded encoded && new KeyRanges(encoded.ranges()).allExact());
         if (index.layout() == Layout.HASH && !equality) {
@@ -23,10 +22,10 @@ record KeyRanges(List<KeyRange> ranges) {
         if (index.layout() == Layout.HASH
                 && condition instanceof Condition.In in
                 && in.values().stream()
-                        .anyMatch(value -> value.length < index.columns().size())) {
+                        .anyMatch(value -> value.length < index.terms().size())) {
             throw ErrorCode.INVALID.error("Cannot look up only the first columns of the hash index '" + indexName
                     + "'. Give a value for each of "
-                    + index.columns().stream().map(Column::name).toList() + ", or create a sorted index.");
+                    + index.terms().texts() + ", or create a sorted index.");
         }
         List<KeyRange> ranges = switch (condition) {
             case Condition.In in ->

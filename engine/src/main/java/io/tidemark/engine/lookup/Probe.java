@@ -15,7 +15,7 @@ public record Probe(Index index, Condition condition) {
 
     /** For a lookup on a later state, in which the index's name may be another's. */
     public Condition conditionOn(List<Column> columns) {
-        if (!columns.equals(index.spec().columns())) {
+        if (!columns.equals(index.spec().terms().values())) {
             throw ErrorCode.NOT_FOUND.error("Index '" + index.name() + "' has been replaced");
         }
         return condition;

@@ -8,7 +8,9 @@ import io.tidemark.engine.liveness.TableView;
 import io.tidemark.engine.lookup.SpreadFetch.Want;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.BulkReads;
@@ -46,7 +48,7 @@ final class RowFetcher {
     private final List<Column> plainColumns;
 
     private final List<Column> keyedColumns;
-    private final List<Column> hashedColumns;
+    private final @Nullable IndexTerms hashedTerms;
     private final List<Column> keyColumns;
 
     private @Nullable Supplier<LongPredicate> untouched;
@@ -64,8 +66,8 @@ final class RowFetcher {
                 view,
                 fetches,
                 spread,
-                index.layout() == Layout.HASH ? index.columns() : List.of(),
                 ranges,
+                index.layout() == Layout.HASH ? index.terms() : null,
                 wanted,
                 answer,
                 trace);
@@ -77,8 +79,8 @@ final class RowFetcher {
                 view,
                 new KeptFetches(view.readers()),
                 new SpreadFetch(view.readers().scheduler(), ReadWorkers.NONE, 0),
-                List.of(),
                 new KeyRanges(List.of()),
+                null,
                 wanted,
                 answer,
                 trace);
@@ -88,8 +90,8 @@ final class RowFetcher {
             TableView view,
             KeptFetches fetches,
             SpreadFetch spread,
-            List<Column> hashedColumns,
             KeyRanges ranges,
+            @Nullable IndexTerms hashedTerms,
             List<Column> wanted,
             ReadRoom answer,
             ReadTrace trace) {
@@ -101,9 +103,9 @@ final class RowFetcher {
         this.answer = answer;
         this.portions = new Portions(answer);
         this.wantedColumns = wanted.size();
-        this.hashedColumns = hashedColumns;
+        this.hashedTerms = hashedTerms;
         this.keyColumns = view.state().schema().keyColumns();
-        this.plainColumns = union(wanted, hashedColumns);
+        this.plainColumns = union(wanted, hashedTerms == null ? List.of() : hashedTerms.sources());
         this.keyedColumns = union(plainColumns, keyColumns);
     }
 
@@ -203,7 +205,9 @@ final class RowFetcher {
         try (ReadRoom room = answer.part()) {
             // The row is most likely the answer, and this read is kept for that.
             KeyBatch key = keysOf(
-                    read(file, keyedColumns, new int[] {Address.position(address)}, room), keyedColumns, keyColumns);
+                    read(file, keyedColumns, new int[] {Address.position(address)}, room),
+                    keyedColumns,
+                    IndexTerms.of(keyColumns));
             return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
         }
     }
@@ -250,8 +254,8 @@ final class RowFetcher {
         List<Column> columns = want.columns();
         boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
         List<Object[]> values = known != null ? known : read(check.file(), columns, positions, room);
-        @Nullable KeyBatch hashed = hashedColumns.isEmpty() ? null : keysOf(values, columns, hashedColumns);
-        @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, keyColumns) : null;
+        @Nullable KeyBatch hashed = hashedTerms == null ? null : keysOf(values, columns, hashedTerms);
+        @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, IndexTerms.of(keyColumns)) : null;
         List<Row> rows = new ArrayList<>();
         for (int i = 0; i < positions.length; i++) {
             if (hashed == null || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1])) {
@@ -274,8 +278,8 @@ final class RowFetcher {
         return fetches.fetch(file, columns, positions, room);
     }
 
-    private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, List<Column> keyColumns) {
-        KeyBatchBuilder keys = new KeyBatchBuilder(rowColumns, keyColumns);
+    private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, IndexTerms terms) {
+        KeyBatchBuilder keys = terms.keysOfRows(rowColumns, new KeyBuffer());
         rows.forEach(keys::add);
         return keys.batch();
     }

@@ -131,7 +131,7 @@ public final class TableReader {
             // A value of a sorted index may be frequent, and so cost many blocks.
             if (index.ready() && (index.spec().layout() == Layout.HASH || row % 8 == 0)) {
                 Object[] value = readers.parquet()
-                        .fetch(file.source(), index.spec().columns(), new int[] {row})
+                        .fetch(file.source(), index.spec().terms().leadingColumns(), new int[] {row})
                         .getFirst();
                 try (Answer answer = begin(
                         index.name(),
@@ -149,7 +149,7 @@ public final class TableReader {
     private static ReadOptions rehearsed(IndexSpec index) {
         return index.covering()
                 ? ReadOptions.LATEST.withColumns(
-                        List.of(index.columns().getFirst().name()))
+                        List.of(index.terms().sources().getFirst().name()))
                 : ReadOptions.LATEST;
     }
 
@@ -228,7 +228,7 @@ public final class TableReader {
         timeUnits.checkRead(
                 state,
                 question.start().instant(),
-                Stream.concat(question.columns().stream(), question.index().columns().stream()));
+                Stream.concat(question.columns().stream(), question.index().terms().sources().stream()));
     }
 
     private Answer begin(
@@ -316,7 +316,7 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
-        KeyRanges ranges = KeyRanges.of(condition.apply(index.columns()), indexName, index);
+        KeyRanges ranges = KeyRanges.of(condition.apply(index.terms().values()), indexName, index);
         List<Column> columns = columns(state.schema(), options);
         if (options.order() == ReadOptions.Order.INDEX && index.layout() == Layout.HASH) {
             throw ErrorCode.INVALID.error(

@@ -67,8 +67,9 @@ final class MatchingRows {
     private static Map<Column, Object> fixedBy(Probe probe, List<Column> columns) {
         Map<Column, Object> known = new HashMap<>();
         if (probe.condition() instanceof Condition.In in && in.values().size() == 1) {
-            List<Column> indexed =
-                    probe.index().spec().columns().subList(0, in.values().getFirst().length);
+            List<Column> indexed = probe.index().spec().terms().leadingColumns().stream()
+                    .limit(in.values().getFirst().length)
+                    .toList();
             for (Column column : columns) {
                 for (int i = 0; i < indexed.size(); i++) {
                     if (indexed.get(i).id() == column.id()

@@ -109,7 +109,7 @@ public final class DuplicateKeys {
 
     /** A few of the keys that were counted, as text. */
     List<String> examples() {
-        List<Column> columns = index.spec().columns();
+        List<Column> columns = index.spec().terms().sources();
         return examples.stream()
                 .map(address -> readers.parquet()
                         .open(fileOf(address).source())

@@ -51,7 +51,7 @@ public final class DuplicateReport {
     private static boolean isUncounted(TableState state, Index index) {
         return index.ready()
                 && index.duplicateKeys() == null
-                && state.schema().isKey(index.spec().columns())
+                && index.spec().terms().identifyRowsOf(state.schema())
                 // The first import may be yet to come.
                 && !Committed.neverWritten(state);
     }

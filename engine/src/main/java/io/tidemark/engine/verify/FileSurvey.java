@@ -8,6 +8,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
     /** Where the entries are the record keys, they also decide the deletes in doubt, which spares a second read of the file. */
     private Fingerprints read(Readers readers, FileCheck check) {
         BitSet doubted = new BitSet();
-        if (!index.covering() && index.columns().equals(keyColumns)) {
+        if (!index.covering() && index.terms().equals(IndexTerms.of(keyColumns))) {
             Arrays.stream(check.inDoubt()).forEach(doubted::set);
         }
         Fingerprints ofFile = Fingerprints.of(1);

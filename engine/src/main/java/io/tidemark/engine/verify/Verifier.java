@@ -53,7 +53,7 @@ public final class Verifier {
     }
 
     public Verification verify() {
-        boolean onKey = view.state().schema().isKey(index.spec().columns());
+        boolean onKey = index.spec().terms().identifyRowsOf(view.state().schema());
         if (onKey) {
             requireEntriesOfFirstImport();
         }

@@ -5,6 +5,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyLimit;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.PartEntries;
 import io.tidemark.format.schema.Column;
 import java.util.List;
@@ -23,8 +24,8 @@ final class CoveringEntries {
     private long room;
 
     CoveringEntries(IndexSpec index, List<Column> input, long mostBytes) {
-        this.keys = new RowKeys(input, index.columns(), new KeyBuffer());
-        this.carried = new RowKeys(input, index.carried(), KeyBuffer.keepingSignedZeros());
+        this.keys = new RowKeys(input, index.terms(), new KeyBuffer());
+        this.carried = new RowKeys(input, IndexTerms.of(index.carried()), KeyBuffer.keepingSignedZeros());
         this.entries = new PartEntries(index.layout());
         this.room = mostBytes;
     }

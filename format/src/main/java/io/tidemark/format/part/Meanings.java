@@ -25,8 +25,8 @@ record Meanings(Map<Long, Integer> byId) {
     static Meanings of(List<Column> columns, List<IndexSpec> indexes) {
         Map<Long, Integer> byId = new LinkedHashMap<>();
         columns.forEach(column -> byId.put(-(long) column.id(), checksum(describe(column))));
-        indexes.forEach(index ->
-                byId.put(index.id(), checksum(index.layout() + describe(index.columns()) + describe(index.carried()))));
+        indexes.forEach(index -> byId.put(
+                index.id(), checksum(index.layout() + describe(index.terms().values()) + describe(index.carried()))));
         return new Meanings(byId);
     }
 

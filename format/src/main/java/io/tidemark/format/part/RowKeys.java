@@ -4,22 +4,23 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import java.util.List;
 
-/** Encodes some columns of a writer's rows as keys, a batch at a time. */
+/** Encodes some terms of a writer's rows as keys, a batch at a time. */
 final class RowKeys {
-    private final List<Column> columns;
+    private final IndexTerms terms;
     private final int[] positions;
     private final KeyBatchBuilder keys;
 
-    RowKeys(List<Column> input, List<Column> columns, KeyBuffer buffer) {
+    RowKeys(List<Column> input, IndexTerms terms, KeyBuffer buffer) {
         List<Integer> inputIds = input.stream().map(Column::id).toList();
-        this.positions = columns.stream()
+        this.positions = terms.sources().stream()
                 .mapToInt(column -> inputIds.indexOf(column.id()))
                 .toArray();
-        this.columns = columns;
-        this.keys = new KeyBatchBuilder(columns, columns, buffer);
+        this.terms = terms;
+        this.keys = terms.keysOfRows(terms.sources(), buffer);
     }
 
     /** The result lasts until the next call. */
@@ -34,7 +35,7 @@ final class RowKeys {
             try {
                 keys.add(values);
             } catch (TidemarkException e) {
-                throw e.code().error("In " + columns.stream().map(Column::name).toList() + ": " + e.getMessage(), e);
+                throw e.code().error("In " + terms.texts() + ": " + e.getMessage(), e);
             }
         }
         return keys.batch();

@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.PartEntries;
 import io.tidemark.format.run.RunBuilder;
@@ -31,8 +32,8 @@ final class SidecarBuilder {
 
     private final List<Column> input;
     private final List<Section> sections = new ArrayList<>();
-    /** Sections on the same columns share one encoding. */
-    private final Map<List<Column>, Keys> keysByColumns = new LinkedHashMap<>();
+    /** Sections on the same terms share one encoding. */
+    private final Map<IndexTerms, Keys> keysByTerms = new LinkedHashMap<>();
 
     private final KeySetBuilder keySet = new KeySetBuilder();
     private final List<Long> recordKeyIndexes = new ArrayList<>();
@@ -45,7 +46,7 @@ final class SidecarBuilder {
         if (table.schema().keyed()) {
             addSection(
                     Sidecar.KEYS,
-                    table.schema().keyColumns(),
+                    IndexTerms.of(table.schema().keyColumns()),
                     kind == PartKind.ROWS ? keySet::add : keySet::addDeleted,
                     keySet::finish);
         }
@@ -57,14 +58,14 @@ final class SidecarBuilder {
             } else {
                 PartEntries entries = new PartEntries(index.layout());
                 otherIndexes.put(index.id(), entries);
-                addSection(index.id(), index.columns(), entries::add, entries::finish);
+                addSection(index.id(), index.terms(), entries::add, entries::finish);
             }
         }
     }
 
     void add(List<Object[]> batch) {
         rows += batch.size();
-        keysByColumns.values().forEach(keys -> keys.add(batch));
+        keysByTerms.values().forEach(keys -> keys.add(batch));
         coveringIndexes.values().forEach(entries -> entries.add(batch));
     }
 
@@ -101,9 +102,9 @@ final class SidecarBuilder {
         return run.finish().bytes();
     }
 
-    private void addSection(long id, List<Column> columns, Consumer<KeyBatch> sink, Supplier<byte[]> finish) {
+    private void addSection(long id, IndexTerms terms, Consumer<KeyBatch> sink, Supplier<byte[]> finish) {
         sections.add(new Section(id, finish));
-        keysByColumns.computeIfAbsent(columns, Keys::new).sinks.add(sink);
+        keysByTerms.computeIfAbsent(terms, Keys::new).sinks.add(sink);
     }
 
     private final class Keys {
@@ -111,8 +112,8 @@ final class SidecarBuilder {
         private final List<Consumer<KeyBatch>> sinks = new ArrayList<>();
         private long keyBytes;
 
-        Keys(List<Column> columns) {
-            this.keys = new RowKeys(input, columns, new KeyBuffer());
+        Keys(IndexTerms terms) {
+            this.keys = new RowKeys(input, terms, new KeyBuffer());
         }
 
         void add(List<Object[]> batch) {

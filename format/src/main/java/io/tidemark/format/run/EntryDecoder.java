@@ -45,12 +45,12 @@ public final class EntryDecoder {
     /** By place, as far as they are wanted. */
     private @Nullable Object[] values(byte[] entry) {
         @Nullable Object[] values = new Object[endPlace];
-        int indexed = index.columns().size();
+        int indexed = index.terms().size();
         if (firstPlace < indexed) {
             byte[] key = index.covering()
                     ? (byte[]) Objects.requireNonNull(new KeyReader(entry, 0).next(Type.Primitive.BINARY, false))
                     : entry;
-            read(new KeyReader(key, 0), index.columns(), values, 0);
+            read(new KeyReader(key, 0), index.terms().values(), values, 0);
         }
         if (endPlace > indexed) {
             read(new KeyReader(entry, CoveringKeys.endOfKey(entry, 0, entry.length)), index.carried(), values, indexed);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What it takes to write an index's entries. The id is the plan's instant, so it is never reused.
  *
+ * @param columns the stored form of the {@link #terms}
  * @param included null unless it is a covering index, which is always sorted
  */
 public record IndexSpec(
@@ -26,9 +27,17 @@ public record IndexSpec(
         this(id, layout, columns, null);
     }
 
+    public IndexSpec(long id, Layout layout, IndexTerms terms, @Nullable Included included) {
+        this(id, layout, terms.sources(), included);
+    }
+
+    public IndexTerms terms() {
+        return IndexTerms.of(columns);
+    }
+
     /** Whether this index's keys are byte for byte those that commits carry. */
     public boolean encodesKeyOf(Schema schema) {
-        return columns.stream().map(Column::id).toList().equals(schema.key());
+        return terms().encode(schema.key());
     }
 
     public boolean covering() {
@@ -39,9 +48,9 @@ public record IndexSpec(
         return included == null ? List.of() : included.carried();
     }
 
-    /** The indexed columns and then the carried ones. A column may be both. */
+    /** The terms' values and then the carried columns. A column may be both. */
     public List<Column> entryColumns() {
-        return Stream.concat(columns.stream(), carried().stream()).toList();
+        return Stream.concat(terms().values().stream(), carried().stream()).toList();
     }
 
     /** Whether entries give the exact values of all these columns. */
@@ -51,7 +60,7 @@ public record IndexSpec(
 
     /** The keys of a file's entries, in row order. */
     public KeyScan entries(ParquetReader file) {
-        return file.entries(columns, carried());
+        return terms().scan(file, carried());
     }
 
     /** What to look for in the runs, to find the entries of these keys. */

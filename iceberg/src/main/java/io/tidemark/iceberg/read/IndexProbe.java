@@ -25,10 +25,10 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
 
     /** Uses equalities on the index's first columns, then the other conditions on the next one. */
     static Optional<IndexProbe> of(IndexSpec index, List<ColumnFilter> conditions) {
-        KeyEncoder encoder = new KeyEncoder(index.columns());
+        KeyEncoder encoder = index.terms().encoder();
         Set<ColumnFilter> answered = new HashSet<>();
         List<Object[]> leads = List.<Object[]>of(new Object[0]);
-        for (Column column : index.columns()) {
+        for (Column column : index.terms().leadingColumns()) {
             List<ColumnFilter> own = conditions.stream()
                     .filter(condition -> condition.column().id() == column.id())
                     .toList();
@@ -64,7 +64,7 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     /** The condition as keys of its column alone. */
     static List<KeyRange> rangesOf(ColumnFilter condition) {
         IndexSpec index = new IndexSpec(0, Layout.SORTED, List.of(condition.column()));
-        KeyEncoder encoder = new KeyEncoder(index.columns());
+        KeyEncoder encoder = index.terms().encoder();
         return condition instanceof ColumnFilter.OneOf oneOf
                 ? oneOf.values().stream()
                         .map(one -> KeyRange.exactly(encoder.encode(new Object[] {one})))
@@ -115,8 +115,7 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     /** The first key after all those whose first columns equal the values. */
     private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, Object[] values) {
         byte[] lowest = encoder.range(values, null).from();
-        return (values.length == index.columns().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest))
-                .to();
+        return (values.length == index.terms().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest)).to();
     }
 
     private static KeyRange intersect(KeyRange a, KeyRange b) {

@@ -235,7 +235,7 @@ final class IndexedSnapshot {
     private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
         List<Column> columns = state.indexes().values().stream()
                 .filter(Index::ready)
-                .flatMap(index -> index.spec().columns().stream())
+                .flatMap(index -> index.spec().terms().leadingColumns().stream())
                 .distinct()
                 .flatMap(indexed -> Stream.ofNullable(names.asStruct().field(indexed.id()))
                         .map(field -> NestedField.optional(field.fieldId(), field.name(), field.type()))

@@ -158,7 +158,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                     table,
                     now -> now.findIndex(Paths.index(exchange))
                             .filter(index -> table.indexes().containsKey(index.id())
-                                    && now.schema().isKey(index.spec().columns()))
+                                    && index.spec().terms().identifyRowsOf(now.schema()))
                             .isPresent());
         }
         return found;

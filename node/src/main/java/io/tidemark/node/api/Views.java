@@ -70,7 +70,7 @@ record Views(Server server, boolean hasWorkers) {
         Collection<StoredRun> runs = index.coverage().runs().values();
         ObjectNode view = Json.object()
                 .put("name", index.name())
-                .putPOJO("columns", names(index.spec().columns()))
+                .putPOJO("columns", index.spec().terms().texts())
                 .putPOJO(
                         "include",
                         names(index.spec().included() instanceof Included some ? some.askedColumns() : List.of()))

@@ -152,7 +152,7 @@ final class Auditor implements TableSource {
 
     /** The only excuse for a refusal, worked out apart from the product's. */
     private boolean mayHideDuplicates(Index index, long at) {
-        return state.schema().isKey(index.spec().columns())
+        return index.spec().terms().identifyRowsOf(state.schema())
                 && !Long.valueOf(0).equals(index.duplicateKeys())
                 && state.filesAt(at)
                         .anyMatch(file ->

@@ -233,11 +233,10 @@ final class Mutations {
                     "cache-columns",
                     "A cache key holds how its file was read",
                     "Key the hashes of a file in debt by the file and the index's id",
-                    new Edit(
-                            "DebtScan", "List<Column> columns) implements CacheKey", "long index) implements CacheKey"),
+                    new Edit("DebtScan", "IndexTerms terms) implements CacheKey", "long index) implements CacheKey"),
                     new Edit(
                             "DebtScan",
-                            "new HashesKey(file.source(), index.columns())",
+                            "new HashesKey(file.source(), index.terms())",
                             "new HashesKey(file.source(), index.id())")),
             new Mutation(
                     "cache-file",

@@ -4,8 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
-import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
@@ -13,7 +13,6 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.IndexPlan;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +55,9 @@ public record IndexPlanned(
     public Verdict decide(TableState state) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        check(state.schema(), columns, "index");
+        IndexTerms.parse(state.schema(), columns, "index");
         if (include != null) {
-            check(state.schema(), include, "include");
+            IndexTerms.parse(state.schema(), include, "include");
         }
         Index existing = state.findIndex(name).orElse(null);
         if (existing == null) {
@@ -74,12 +73,14 @@ public record IndexPlanned(
     @Override
     public void apply(Draft draft) {
         Schema schema = draft.header.schema();
-        List<Column> indexed = held(draft, columns);
-        Included included = include == null ? null : Included.of(indexed, held(draft, include), schema.keyColumns());
+        IndexTerms indexed = held(draft, columns);
+        Included included = include == null
+                ? null
+                : Included.of(indexed.values(), held(draft, include).sources(), schema.keyColumns());
 
         Layout chosen = included != null
                 ? Layout.SORTED
-                : Objects.requireNonNullElse(layout, schema.isKey(indexed) ? Layout.HASH : Layout.SORTED);
+                : Objects.requireNonNullElse(layout, indexed.identifyRowsOf(schema) ? Layout.HASH : Layout.SORTED);
         IndexPlan plan = new IndexPlan(
                 name,
                 new IndexSpec(draft.instant, chosen, indexed, included),
@@ -91,21 +92,8 @@ public record IndexPlanned(
         draft.note(Event.Kind.PLAN, name, draft.files.stored().files(), plan.rows());
     }
 
-    private static void check(Schema schema, List<String> names, String use) {
-        if (names.isEmpty() || new HashSet<>(names).size() < names.size()) {
-            throw ErrorCode.INVALID.error("Invalid columns " + names + ": name at least one, and each only once");
-        }
-        for (String name : names) {
-            if (schema.column(name).type().nested()) {
-                throw ErrorCode.INVALID.error("Cannot " + use + " column '" + name + "': it is nested");
-            }
-        }
-    }
-
-    private static List<Column> held(Draft draft, List<String> names) {
-        return names.stream()
-                .map(draft.header.schema()::column)
-                .map(column -> draft.following == null ? column : Following.indexed(column))
-                .toList();
+    private static IndexTerms held(Draft draft, List<String> texts) {
+        IndexTerms terms = IndexTerms.parse(draft.header.schema(), texts, "index");
+        return draft.following == null ? terms : terms.withSources(Following::indexed);
     }
 }

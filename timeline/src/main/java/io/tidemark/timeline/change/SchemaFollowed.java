@@ -30,7 +30,7 @@ public record SchemaFollowed(Schema schema) implements Change {
 
     private void adapt(Draft draft, Index index) {
         IndexSpec old = index.spec();
-        for (Column column : old.columns()) {
+        for (Column column : old.terms().sources()) {
             if (now(column).isEmpty()) {
                 draft.skipTo(draft.instant + 1);
                 new IndexFailed(index.id(), "The source has dropped the column '" + column.name() + "'").apply(draft);
@@ -40,7 +40,8 @@ public record SchemaFollowed(Schema schema) implements Change {
         // A dropped column keeps its place in the entries, where new files give it null.
         Included included =
                 old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
-        IndexSpec adapted = new IndexSpec(old.id(), old.layout(), now(old.columns()), included);
+        IndexSpec adapted =
+                new IndexSpec(old.id(), old.layout(), old.terms().withSources(this::nowOrAsBefore), included);
         if (typesOf(adapted).equals(typesOf(old))) {
             draft.updateIndex(index.id(), renamed -> renamed.withSpec(adapted));
         } else {
@@ -57,7 +58,7 @@ public record SchemaFollowed(Schema schema) implements Change {
         new IndexPlanned(
                         old.plan().requestId(),
                         old.name(),
-                        namesNow(spec.columns()),
+                        spec.terms().withSources(this::nowOrAsBefore).texts(),
                         spec.layout(),
                         old.maxRowsPerSecond(),
                         include)
@@ -75,7 +76,11 @@ public record SchemaFollowed(Schema schema) implements Change {
     }
 
     private List<Column> now(List<Column> old) {
-        return old.stream().map(column -> now(column).orElse(column)).toList();
+        return old.stream().map(this::nowOrAsBefore).toList();
+    }
+
+    private Column nowOrAsBefore(Column old) {
+        return now(old).orElse(old);
     }
 
     private List<String> namesNow(List<Column> old) {
