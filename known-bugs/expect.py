@@ -1,7 +1,7 @@
 """Runs scripts that show known bugs on real processes, and expects each to fail.
 
 A script exits with 1 while its bug shows, 0 once the behaviour is right, and 2 if it cannot set its case up. One that
-no longer fails must go, with its line in the README. Those in timed.txt depend on a race, a clock or a nearly full heap,
+no longer fails must go, with its line in README.md. Those in timed.txt depend on a race, a clock or a nearly full heap,
 so their outcome is only reported.
 """
 
@@ -45,10 +45,10 @@ def main() -> int:
     arguments = parser.parse_args()
 
     scripts = sorted([*HERE.glob("*/[0-9][0-9]*.py"), *HERE.glob("*/known-*.py")])
-    readme = (HERE.parent / "README.md").read_text()
+    readme = (HERE / "README.md").read_text()
     unlisted = [name_of(script) for script in scripts if f"`{name_of(script)}`" not in readme]
     if unlisted:
-        parser.error(f"The README's known issues lack {', '.join(unlisted)}.")
+        parser.error(f"known-bugs/README.md lacks {', '.join(unlisted)}.")
     chosen = [script for script in scripts if name_of(script).startswith(tuple(arguments.names or [""]))]
     if not chosen:
         parser.error("No script has such a name.")

@@ -38,7 +38,7 @@ def write_synced(path: Path, step: bytes, steps: int = 1) -> None:
 
 def percentiles(work: Action, seconds: float) -> list[float]:
     """In milliseconds, by percent."""
-    times = []
+    times: list[float] = []
     end = time.monotonic() + seconds
     while time.monotonic() < end or len(times) < 2:
         start = time.perf_counter()
@@ -85,11 +85,16 @@ def probe_cpu(folder: Path, seconds: float) -> None:
     for name, spinners in cases.items():
         with beside(spinners), ThreadPoolExecutor(1) as other:
             relay = percentiles(lambda: [other.submit(hashlib.sha256, SMALL_WRITE).result() for _ in range(3)], seconds)
-            writes = percentiles(lambda: [write_synced(folder / "small", SMALL_WRITE) for _ in range(3)], seconds)
+            writes = percentiles(partial(write_three, folder / "small"), seconds)
         print(f"| {name} | {relay[50]:.1f} | {writes[50]:.1f} |", flush=True)
 
 
-def write_large_files(path: Path, step_bytes: int, pause_seconds: float, written: Synchronized) -> None:
+def write_three(path: Path) -> None:
+    for _ in range(3):
+        write_synced(path, SMALL_WRITE)
+
+
+def write_large_files(path: Path, step_bytes: int, pause_seconds: float, written: "Synchronized[int]") -> None:
     launcher = os.getppid()
     step = os.urandom(step_bytes)
     while os.getppid() == launcher:

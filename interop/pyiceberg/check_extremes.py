@@ -88,8 +88,8 @@ class PyIcebergTest(ClientTest):
                     continue  # Arrow compares no UUIDs
                 for fields in [("id", "v"), ("id",)]:
                     scan = table.scan(condition, selected_fields=fields)
-                    read = lambda: sorted(scan.to_arrow()["id"].to_pylist())
-                    self.expect(specimen, f"{fields} where {condition}", read, matches["id"].to_pylist())
+                    self.expect(specimen, f"{fields} where {condition}", lambda: sorted(scan.to_arrow()["id"].to_pylist()),
+                                matches["id"].to_pylist())
 
 
 def literal(scalar: pa.Scalar) -> str:
