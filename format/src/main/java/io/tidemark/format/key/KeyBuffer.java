@@ -2,6 +2,7 @@ package io.tidemark.format.key;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.lang.invoke.MethodHandles;
@@ -67,7 +68,7 @@ public final class KeyBuffer {
             return;
         }
         switch ((Type.Primitive) type) {
-            case STRING -> putBytes(Values.utf8((String) value), last);
+            case STRING -> putBytes(RawText.bytesOf(value), last);
             case BINARY -> putBytes((byte[]) value, last);
             case LONG -> putLong((Long) value, last);
             case INT -> putInt((Integer) value, last);

@@ -1,8 +1,8 @@
 package io.tidemark.format.key;
 
 import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
-import io.tidemark.format.schema.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -26,7 +26,6 @@ public final class KeyReader {
         this.rest = ByteBuffer.wrap(bytes).position(start);
     }
 
-    /** Throws {@link IllegalArgumentException} for text that is not UTF-8. */
     public @Nullable Object next(Type type, boolean last) {
         if (last ? !rest.hasRemaining() : rest.get() == KeyBuffer.NULL) {
             return null;
@@ -35,7 +34,7 @@ public final class KeyReader {
             return decimal(decimal);
         }
         return switch ((Type.Primitive) type) {
-            case STRING -> variable(last, Values::ofUtf8);
+            case STRING -> variable(last, RawText::orString);
             case BINARY -> variable(last, (source, start, length) -> Arrays.copyOfRange(source, start, start + length));
             case LONG -> Long.valueOf(nextLong());
             case INT -> Integer.valueOf(nextInt());

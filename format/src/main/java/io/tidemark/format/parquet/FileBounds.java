@@ -8,6 +8,7 @@ import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -137,7 +138,9 @@ final class FileBounds {
         }
         Conversion conversion = Objects.requireNonNull(Conversions.of(leaf, column.type()));
         try {
-            return new KeyEncoder(List.of(column)).encode(new Object[] {conversion.value(bound, 0, bound.length)});
+            Object value = conversion.value(bound, 0, bound.length);
+            // Readers do not agree on where such text sorts.
+            return value instanceof RawText ? null : new KeyEncoder(List.of(column)).encode(new Object[] {value});
         } catch (RuntimeException outsideTheType) {
             return null;
         }

@@ -246,7 +246,6 @@ final class ValueCheck {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
-            case BYTES -> type == Type.Primitive.STRING;
             default -> false;
         };
     }

@@ -22,6 +22,9 @@ public final class RowSize {
         if (value instanceof String text) {
             return VALUE_BYTES + text.length();
         }
+        if (value instanceof RawText text) {
+            return VALUE_BYTES + text.length();
+        }
         if (value instanceof byte[] bytes) {
             return VALUE_BYTES + bytes.length;
         }

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -27,8 +26,6 @@ public final class Values {
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern FINITE_TEXT =
             Pattern.compile("[+-]?(?:[0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]++)?");
-
-    private static final char REPLACEMENT = '\uFFFD';
 
     private Values() {}
 
@@ -51,7 +48,7 @@ public final class Values {
         }
     }
 
-    /** The text that {@link #parse} reads back. Binary is Base64. */
+    /** The text that {@link #parse} reads back, unless it is {@link RawText}. Binary is Base64. */
     public static String text(Type type, Object value) {
         if (type.nested()) {
             throw ErrorCode.INVALID.error("Cannot write a " + Types.name(type) + " as plain text. Use JSON.");
@@ -85,7 +82,7 @@ public final class Values {
 
     public static void checkClass(Type type, Object value) {
         Class<?> expected = javaClass(type);
-        if (!expected.isInstance(value)) {
+        if (!expected.isInstance(value) && !(value instanceof RawText && type == Type.Primitive.STRING)) {
             throw invalid(
                     type,
                     value,
@@ -220,15 +217,11 @@ public final class Values {
                 "Invalid " + Types.name(type) + " '" + abbreviate(value.toString()) + "': " + problem);
     }
 
-    /** Stored text. Throws {@link IllegalArgumentException} rather than replace a byte. */
+    /** For text that must be a {@link String}. Throws {@link IllegalArgumentException} rather than replace a byte. */
     public static String ofUtf8(byte[] bytes, int start, int length) {
-        String text = new String(bytes, start, length, StandardCharsets.UTF_8);
-        if (text.indexOf(REPLACEMENT) >= 0) {
-            byte[] again = text.getBytes(StandardCharsets.UTF_8);
-            if (!Arrays.equals(again, 0, again.length, bytes, start, start + length)) {
-                throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
-            }
+        if (RawText.orString(bytes, start, length) instanceof String text) {
+            return text;
         }
-        return text;
+        throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
     }
 }

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.apache.parquet.example.data.Group;
-import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -158,18 +157,14 @@ class InspectTest {
     @Test
     void whatAnEarlierReleaseLetInIsAnErrorWhenRead() throws IOException {
         writeWithoutStatistics(
-                "required int64 at (TIMESTAMP(NANOS,true)); optional int32 id; required binary s;",
-                row -> row.append("at", 1_001L).append("s", Binary.fromConstantByteArray(new byte[] {(byte) 0xFF})));
-        Schema schema = Fixture.schema("at timestamptz", "id int required", "s string");
-        ParquetReader reader =
-                fixture.files.open(fixture.files.inspect(NAME, Fixture.schema("at long", "id int", "s binary")));
-        List<String> problems = List.of("finer than a microsecond", "a row is null", "not UTF-8");
+                "required int64 at (TIMESTAMP(NANOS,true)); optional int32 id;", row -> row.append("at", 1_001L));
+        Schema schema = Fixture.schema("at timestamptz", "id int required");
+        ParquetReader reader = fixture.files.open(fixture.files.inspect(NAME, Fixture.schema("at long", "id int")));
+        List<String> problems = List.of("finer than a microsecond", "a row is null");
         for (int i = 0; i < problems.size(); i++) {
             List<Column> column = schema.columns().subList(i, i + 1);
             assertThatThrownBy(() -> Fixture.scan(reader, column)).hasMessageContainingAll(NAME, problems.get(i));
-            if (i < 2) {
-                assertThatThrownBy(() -> Fixture.keys(reader, column)).hasMessageContainingAll(NAME, problems.get(i));
-            }
+            assertThatThrownBy(() -> Fixture.keys(reader, column)).hasMessageContainingAll(NAME, problems.get(i));
         }
     }
 

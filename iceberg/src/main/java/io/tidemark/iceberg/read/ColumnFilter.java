@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
@@ -99,8 +100,11 @@ sealed interface ColumnFilter {
                                         .noneMatch(literal -> literal.value() instanceof Double)));
     }
 
-    /** Engines differ in how they round a value that the column cannot hold. */
+    /** Engines differ in how they round a value that the column cannot hold. Bytes that are not UTF-8 reach us replaced. */
     private static boolean fits(Column column, Object value) {
+        if (value instanceof String text && text.indexOf(RawText.REPLACEMENT) >= 0) {
+            return false;
+        }
         try {
             new KeyEncoder(List.of(column)).encode(new Object[] {value});
             return true;

@@ -7,6 +7,7 @@ import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
 import java.nio.ByteBuffer;
@@ -59,15 +60,12 @@ record FooterBounds(NodeContext context, IcebergView view) {
 
     /** A range ends at its greatest key with a byte added, which a number ignores and which makes text a little greater. */
     private @Nullable ByteBuffer boundOf(int id, byte @Nullable [] key) {
-        try {
-            Object value = key == null
-                    ? null
-                    : new KeyReader(key, 0).next(view.schema().column(id).type(), true);
-            return value == null
-                    ? null
-                    : Conversions.toByteBuffer(view.icebergSchema().findType(id), IcebergSchemas.toInternal(value));
-        } catch (IllegalArgumentException cutInACharacter) {
-            return null;
-        }
+        Object value = key == null
+                ? null
+                : new KeyReader(key, 0).next(view.schema().column(id).type(), true);
+        // A long key may have been cut in a character.
+        return value == null || value instanceof RawText
+                ? null
+                : Conversions.toByteBuffer(view.icebergSchema().findType(id), IcebergSchemas.toInternal(value));
     }
 }

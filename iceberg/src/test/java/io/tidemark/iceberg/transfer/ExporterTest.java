@@ -31,9 +31,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
-/** An earlier release could take in text that is not UTF-8. Here that is the second of three rows. */
+/** A file may have a value that does not fit its column. Here that is the second of three rows. */
 class ExporterTest {
-    private static final Schema SCHEMA = schemaOf("string");
+    private static final Schema SCHEMA = schemaOf("int");
 
     @TempDir
     Path folder;
@@ -55,7 +55,7 @@ class ExporterTest {
         parquet.open(parquet.inspect("data/0.parquet", SCHEMA))
                 .rows(SCHEMA.columns())
                 .forEachRemaining(row -> names.add(row[0]));
-        assertThat(names).containsExactly("a", "c");
+        assertThat(names).containsExactly(1, 3);
     }
 
     @Test
@@ -67,8 +67,8 @@ class ExporterTest {
     private Exporter.Exported export(RoaringBitmap dead, ObjectStore target) {
         ObjectStore store = new FolderStore(folder.resolve("store"));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        ParquetWriter writer = new ParquetWriter(schemaOf("binary").columns(), bytes);
-        List.of('a', 'é', 'c').forEach(letter -> writer.write(new Object[] {new byte[] {(byte) letter.charValue()}}));
+        ParquetWriter writer = new ParquetWriter(schemaOf("long").columns(), bytes);
+        List.of(1L, Long.MAX_VALUE, 3L).forEach(number -> writer.write(new Object[] {number}));
         writer.finish("names.parquet");
         store.put("names.parquet", bytes.toByteArray());
 

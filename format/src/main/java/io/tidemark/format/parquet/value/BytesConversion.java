@@ -2,7 +2,7 @@ package io.tidemark.format.parquet.value;
 
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.parquet.page.PlainValues;
-import io.tidemark.format.schema.Values;
+import io.tidemark.format.schema.RawText;
 import java.util.Arrays;
 
 /** Text and binary, whose keys are their stored bytes. */
@@ -12,7 +12,9 @@ enum BytesConversion implements Conversion {
 
     @Override
     public Object value(byte[] bytes, int start, int length) {
-        return this == BINARY ? Arrays.copyOfRange(bytes, start, start + length) : Values.ofUtf8(bytes, start, length);
+        return this == BINARY
+                ? Arrays.copyOfRange(bytes, start, start + length)
+                : RawText.orString(bytes, start, length);
     }
 
     @Override

@@ -27,6 +27,10 @@ final class Bounds {
         this.kept = integers || kind == Meaning.Kind.TEXT || kind == Meaning.Kind.BYTES;
     }
 
+    void omit() {
+        kept = false;
+    }
+
     void include(PlainValues values) {
         byte[] bytes = values.bytes();
         for (int i = 0; kept && i < values.count(); i++) {

@@ -6,6 +6,7 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Physical;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Micros;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
@@ -66,7 +67,12 @@ final class FieldWriter {
                 return;
             }
             switch ((Type.Primitive) column.type()) {
-                case STRING -> leaf.writeBytes(Values.utf8((String) value), repetition);
+                case STRING -> {
+                    leaf.writeBytes(RawText.bytesOf(value), repetition);
+                    if (value instanceof RawText) {
+                        leaf.omitBounds();
+                    }
+                }
                 case BINARY -> leaf.writeBytes((byte[]) value, repetition);
                 case BOOLEAN -> leaf.writeNumber((Boolean) value ? 1 : 0, repetition);
                 case INT -> leaf.writeNumber((Integer) value, repetition);

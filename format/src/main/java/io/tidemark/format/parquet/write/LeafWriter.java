@@ -70,6 +70,11 @@ final class LeafWriter {
         valueCount++;
     }
 
+    /** Java's readers compare text once they have replaced its bad bytes, and would skip rows by true bounds. */
+    void omitBounds() {
+        bounds.omit();
+    }
+
     void writeNull(int repetition, int definition) {
         addEntry(repetition, definition);
         nulls++;
