@@ -68,7 +68,9 @@ class CommandsTest {
     void lookupsFollowUpsertsAndDeletesAndStillSeeOlderInstants() {
         long loaded = load("live");
         assertThat(shell.ok("index create live postcode").out()).contains("ready", "tidemark lookup live postcode");
-        shell.ok("write live - --format jsonl --direct", "{\"id\": 1, \"postcode\": \"SW1H 0BD\"}");
+        shell.ok(
+                "write live - --format jsonl --direct --missing-columns null",
+                "{\"id\": 1, \"postcode\": \"SW1H 0BD\"}");
         shell.ok("delete live --key 2");
 
         assertThat(shell.rows("lookup live postcode --prefix SW1")).containsExactly("1,SW1H 0BD,");
@@ -107,13 +109,17 @@ class CommandsTest {
         shell.save("plain.txt", "+y\n'-z\na,b\n\"q\"\n");
         shell.save("headless.txt", "plain\r\n\"'+y\"\r\n");
 
-        assertThat(shell.rows("lookup odd name --values-from names.csv")).hasSize(7);
-        assertThat(shell.rows("lookup odd name --values-from names.txt")).hasSize(7);
+        assertThat(shell.rows("lookup odd name --values-from names.csv --guarded-text"))
+                .hasSize(7);
+        assertThat(shell.rows("lookup odd name --values-from names.txt --guarded-text"))
+                .hasSize(7);
         assertThat(shell.rows("lookup odd name --values-from plain.txt")).hasSize(4);
-        shell.fails(ExitCode.INVALID, "lookup odd name --values-from headless.txt", "quotes", "first line 'name'");
-        shell.fails(ExitCode.INVALID, "lookup odd name --values-from whole.csv", "Unknown column 'n'");
+        shell.fails(ExitCode.INVALID, "lookup odd name --values-from headless.txt", "quotes", "first line");
+        assertThat(shell.rows("lookup odd name --values-from whole.csv --guarded-text"))
+                .hasSize(7);
 
-        shell.ok("delete odd names.csv");
+        shell.fails(ExitCode.INVALID, "delete odd names.csv", "--guarded-text");
+        shell.ok("delete odd names.csv --guarded-text");
         assertThat(shell.rows("scan odd")).isEmpty();
     }
 
@@ -134,7 +140,7 @@ class CommandsTest {
 
         shell.save("lake/may 1/notes.txt", "not Parquet at all");
         shell.fails(ExitCode.INVALID, "import mixed 'lake/may 1'", "notes.txt", "not Parquet");
-        shell.fails(ExitCode.INVALID, "import part 'lake/may 1' --upsert", "notes.txt", "still empty");
+        shell.fails(ExitCode.INVALID, "import part 'lake/may 1' --request-id may", "notes.txt", "still empty");
 
         shell.fails(ExitCode.INVALID, "table drop imported", "--yes");
         shell.ok("table drop imported --yes");
@@ -143,36 +149,22 @@ class CommandsTest {
     }
 
     @Test
-    void buildingTheKeysIndexWarnsOfImportedDuplicates() throws IOException {
-        load("copied");
-        Files.createDirectories(folder.resolve("lake/copies"));
-        shell.ok("scan copied -o lake/copies/a.parquet");
-        shell.ok("scan copied -o lake/copies/b.parquet");
-        shell.ok("import copies lake/copies --key id");
-
-        assertThat(shell.ok("index create copies id").err())
-                .containsAnyOf("4 rows with the key of another", "still being counted");
-        await().atMost(Duration.ofMinutes(2))
-                .until(() -> shell.ok("index status copies id").out().matches("(?s).*Duplicate keys +4\\n.*"));
-    }
-
-    @Test
     void everyFileFormatRoundTrips() {
         load("original");
         shell.ok(
-                "write original - --format jsonl",
+                "write original - --format jsonl --missing-columns null",
                 "{\"id\": 5, \"postcode\": \"=1+1\"}\n{\"id\": 6, \"postcode\": \"'-\\n\"}");
         List<String> expected =
                 shell.ok("scan original --format jsonl").out().lines().sorted().toList();
         for (String format : List.of("csv", "jsonl", "parquet")) {
             shell.ok("scan original -o copy." + format);
             shell.ok("table create copy_" + format + " --from copy." + format);
-            shell.ok("write copy_" + format + " copy." + format);
+            shell.ok("write copy_" + format + " copy." + format + " --guarded-text");
             assertThat(shell.ok("scan copy_" + format + " --format jsonl").lines())
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
         assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400");
-        assertThat(shell.rows("scan original")).contains("\"5\",\"'=1+1\",");
+        assertThat(shell.rows("scan original")).contains("5,'=1+1,");
         assertThat(shell.rows("scan original --raw-text")).contains("5,=1+1,");
     }
 
@@ -190,7 +182,7 @@ class CommandsTest {
     @Test
     void aUsedRequestIdChangesNothingAndSaysSo() throws IOException {
         load("once");
-        String write = "write once - --format csv --request-id nightly";
+        String write = "write once - --format csv --request-id nightly --missing-columns null";
         JsonNode first = shell.ok(write + " --json", "id\n5\n").json();
         JsonNode second = shell.ok(write + " --json", "id\n6\n").json();
         assertThat(first.has("repeated")).isFalse();

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A first import never keeps two rows of one key in silence. */
+@Tag("slow")
 class DuplicateKeysTest {
     private static final int TOO_MANY_ROWS = 2_000_001;
 
@@ -78,10 +80,12 @@ class DuplicateKeysTest {
         assertThat(List.of("clean", "large")).allMatch(DuplicateKeysTest::inDoubt);
 
         site.shell.ok("index create clean id");
-        site.shell.ok("index create large id");
+        assertThat(site.shell.ok("index create large id").err())
+                .containsAnyOf("1 row with the key of another", "still being counted");
         Site.eventually().until(() -> !inDoubt("clean"));
         Site.eventually()
                 .until(() -> site.client.table("large").index("id").status().duplicateKeys() != null);
+        assertThat(site.shell.ok("index status large id").out()).containsPattern("Duplicate keys +1\n");
         site.shell.run("index verify large id", "");
         assertThat(inDoubt("large")).isTrue();
         site.write("large", 7);

@@ -3,16 +3,12 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -290,17 +286,6 @@ class ImportedValuesTest {
     }
 
     @Test
-    void aTableWhoseUnitIsUnknownIsNotHeldToALaterOne() throws IOException {
-        shell.ok("table create unknown took:long");
-        shell.ok("write unknown - --format jsonl", "{\"took\":90000000000}");
-        copy("durations-ms.parquet", "unknown/a");
-        shell.ok("import unknown lake/unknown");
-        copy("durations-ns.parquet", "unknown/b");
-        shell.ok("import unknown lake/unknown");
-        assertThat(shell.rows("scan unknown")).hasSize(3);
-    }
-
-    @Test
     void aColumnThatIsAddedToManyFilesIsHeldToItsFirstUnit() throws IOException {
         Path first = save("grown/0", "id:long", "{\"id\":1}");
         for (int i = 1; i < 70; i++) {
@@ -324,46 +309,6 @@ class ImportedValuesTest {
             for (String field : List.of("took", "Lap", "note", "leg", "leg.other", "lap.x", "")) {
                 assertThatThrownBy(() -> announce.accept(field)).hasMessageContaining("Invalid field '" + field + "'");
             }
-        }
-    }
-
-    @Test
-    void durationsAreWrittenThroughAServerThatKnowsNoUnits() throws IOException {
-        copy("durations-ms.parquet", "early/a");
-        shell.ok("table create early took:long");
-        HttpServer early = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            early.createContext("/", exchange -> relayToAnUnknownRouteForUnits(http, exchange));
-            early.start();
-            new Shell(
-                            folder,
-                            Map.of(
-                                    "TIDEMARK_SERVER",
-                                    "http://127.0.0.1:" + early.getAddress().getPort()))
-                    .ok("write early lake/early/a.parquet");
-        } finally {
-            early.stop(0);
-        }
-        assertThat(shell.rows("scan early")).containsExactly("90000");
-    }
-
-    private static void relayToAnUnknownRouteForUnits(HttpClient http, HttpExchange exchange) throws IOException {
-        String path = exchange.getRequestURI().toString().replace("/durations", "/unknown");
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.url() + path))
-                .method(
-                        exchange.getRequestMethod(),
-                        HttpRequest.BodyPublishers.ofByteArray(
-                                exchange.getRequestBody().readAllBytes()));
-        exchange.getRequestHeaders()
-                .getOrDefault("Content-Type", List.of())
-                .forEach(type -> request.header("Content-Type", type));
-        HttpResponse<byte[]> reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-                .join();
-        try (exchange) {
-            reply.headers().map().forEach(exchange.getResponseHeaders()::put);
-            exchange.getResponseHeaders().remove("Transfer-Encoding");
-            exchange.sendResponseHeaders(reply.statusCode(), reply.body().length);
-            exchange.getResponseBody().write(reply.body());
         }
     }
 

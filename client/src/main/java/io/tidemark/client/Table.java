@@ -48,6 +48,25 @@ public final class Table {
         return Json.as(TableInfo.class, servers.json(Call.get(path)));
     }
 
+    /** Confirms types that were taken from a file, so that 007 is 7 and a time with no zone is UTC. */
+    public void declareColumns(List<String> columns) {
+        changeInput(Json.object().putPOJO("declare", columns));
+    }
+
+    /** Names all the columns whose types were taken from a file, so that input which may not suit them is refused. */
+    public void markGuessed(List<String> columns) {
+        changeInput(Json.object().putPOJO("guessed", columns));
+    }
+
+    /** Whether a file may lack some of a keyed table's present columns, and so make them null in the rows that it replaces. */
+    public void allowMissingColumns(boolean allowed) {
+        changeInput(Json.object().put("missing_columns", allowed ? "null" : "refuse"));
+    }
+
+    private void changeInput(ObjectNode body) {
+        servers.json(Call.post(path + "/input", body).seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+    }
+
     /** A writer of rows with the table's present columns. Keep it for as long as the job runs. */
     public TableWriter writer() {
         if (store != null) {

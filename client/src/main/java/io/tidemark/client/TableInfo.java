@@ -3,6 +3,7 @@ package io.tidemark.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedRows superseded rows count until they are compacted
  * @param uncheckedKeys rows of its first import may share a key, so Iceberg clients are not told of the key
+ * @param guessedColumns those whose types were taken from a file
+ * @param expectedColumns how many of the first columns a file must have; null if that was never set
  */
 public record TableInfo(
         String name,
@@ -25,8 +28,15 @@ public record TableInfo(
         long bytes,
         long unsettledKeys,
         boolean uncheckedKeys,
+        List<String> guessedColumns,
+        @Nullable Integer expectedColumns,
         List<IndexStatus> indexes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
+    public TableInfo {
+        // A server of the last release sends none.
+        guessedColumns = Objects.requireNonNullElse(guessedColumns, List.of());
+    }
+
     /**
      * The Iceberg table that this one follows.
      *

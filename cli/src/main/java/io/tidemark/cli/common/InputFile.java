@@ -10,6 +10,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.text.ColumnGuesser;
 import io.tidemark.format.text.CsvOptions;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.FolderStore;
@@ -33,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 public record InputFile(Terminal terminal, String name, MediaType type, CsvOptions csv) {
     public static final String STANDARD_INPUT = "-";
 
-    public Stream<Object[]> rows(List<Column> columns, Scheduler scheduler, Consumer<Map<String, String>> onDurations) {
-        RowInput reader = new RowInput(scheduler, onDurations);
+    public Stream<Object[]> rows(
+            List<Column> columns, Scheduler scheduler, InputRules rules, Consumer<Map<String, String>> onDurations) {
+        RowInput reader = new RowInput(scheduler, rules, onDurations);
         InputStream input = open();
         Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && isRegularFile()
                 ? reader.readParquet(localFiles(), path().toUri().toString(), columns)

@@ -36,7 +36,9 @@ public final class InputOptions {
     @Option(names = "--raw-text", description = "In CSV, keep every apostrophe before = + - or @.")
     private boolean rawText;
 
-    @Option(names = "--guarded-text", description = "In CSV, remove one apostrophe before = + - or @.")
+    @Option(
+            names = "--guarded-text",
+            description = "In CSV, remove one apostrophe before = + - or @, as rows that came from Tidemark need.")
     private boolean guardedText;
 
     public InputFile file(Terminal terminal, String name) {

@@ -55,7 +55,7 @@ public final class LookupCommand extends ReadingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         Index index = table.index(name);
-        Match match = condition.match(values, terminal(), index);
+        Match match = condition.match(values, terminal(), index, rawText());
         Read read = lookupRead();
         if (count) {
             print(index.count(match, read));

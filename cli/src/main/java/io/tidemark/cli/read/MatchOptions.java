@@ -5,6 +5,7 @@ import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Index;
 import io.tidemark.client.Match;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.text.CsvOptions.Apostrophes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,11 @@ final class MatchOptions {
             description = "The values, one a line, or CSV of the index's columns.")
     private @Nullable Path valuesFile;
 
+    @Option(
+            names = "--guarded-text",
+            description = "In --values-from, remove one apostrophe before = + - or @. --raw-text keeps it.")
+    private boolean guardedText;
+
     @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")
     private @Nullable String prefix;
 
@@ -36,10 +42,10 @@ final class MatchOptions {
 
     private @Nullable Boolean severalColumns;
 
-    Match match(List<String> values, Terminal terminal, Index index) {
+    Match match(List<String> values, Terminal terminal, Index index, boolean rawText) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(values, terminal, index)));
+            given.add(Match.in(allValues(values, terminal, index, rawText)));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, index)));
@@ -56,11 +62,14 @@ final class MatchOptions {
         return given.getFirst();
     }
 
-    private List<Object> allValues(List<String> values, Terminal terminal, Index index) {
+    private List<Object> allValues(List<String> values, Terminal terminal, Index index, boolean rawText) {
         Function<String, Object> parse = text -> value(text, index);
         List<Object> inFile = valuesFile == null
                 ? List.of()
-                : new ValuesFile(terminal.folder().resolve(valuesFile)).values(index, parse);
+                : new ValuesFile(
+                                terminal.folder().resolve(valuesFile),
+                                Apostrophes.of(rawText && !guardedText, guardedText))
+                        .values(index, parse);
         return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
     }
 

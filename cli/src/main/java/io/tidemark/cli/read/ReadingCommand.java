@@ -73,6 +73,10 @@ abstract class ReadingCommand extends TableBoundCommand {
     @Option(names = "--raw-text", description = "In CSV, put no apostrophe before text that a spreadsheet would run.")
     private boolean rawText;
 
+    final boolean rawText() {
+        return rawText;
+    }
+
     final Read read() {
         Read read = at == null ? Read.latest() : readAt(at);
         read = snapshot == null ? read : read.atSnapshot(snapshot);

@@ -2,12 +2,8 @@ package io.tidemark.cli.read;
 
 import io.tidemark.client.Index;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Type;
-import io.tidemark.format.text.CsvOptions;
-import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.CsvOptions.Apostrophes;
 import io.tidemark.format.text.RowInput;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -15,28 +11,25 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The values to look up: one a line, or CSV under the names of the index's columns, whose quotes are no part of them. */
 final class ValuesFile {
-    private static final Pattern GUARDED_CELL = Pattern.compile("\"'+[-=+@\t]");
-    private static final CsvOptions OPTIONS = new CsvOptions(
-            StandardCharsets.UTF_8,
-            CsvOptions.EmptyRows.SKIP,
-            CsvOptions.QuotedEmpty.AUTO,
-            CsvOptions.Apostrophes.AUTO);
+    private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
+    private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
     private final Path path;
+    private final Apostrophes apostrophes;
     private final String text;
 
-    ValuesFile(Path path) {
+    ValuesFile(Path path, Apostrophes apostrophes) {
         this.path = path;
+        this.apostrophes = apostrophes;
         try {
             this.text = Files.readString(path).replaceFirst("^\uFEFF", "");
         } catch (IOException e) {
@@ -46,56 +39,86 @@ final class ValuesFile {
 
     /** @param ofLine gives the value of a line that is no CSV */
     List<Object> values(Index index, Function<String, Object> ofLine) {
-        List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
-        boolean namedCsv = path.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
-        boolean quotes = lines.stream().anyMatch(line -> line.startsWith("\""));
-        if (lines.isEmpty() || !(namedCsv || quotes)) {
-            return lines.stream().map(ofLine).toList();
-        }
-        String header = lines.getFirst();
-        List<String> columns = index.status().columns();
-        List<String> named =
-                columns.stream().takeWhile(column -> names(header, column)).toList();
-        // Tidemark's own CSV, under any name, ends its header so.
-        if (!named.isEmpty() && (namedCsv || text.startsWith(header + "\r\n"))) {
-            return quotes || !header.equalsIgnoreCase(named.getFirst())
-                    ? cells(named)
-                    : lines.stream().skip(1).map(ofLine).toList();
-        }
-        if ((namedCsv && quotes)
-                || lines.stream().anyMatch(line -> GUARDED_CELL.matcher(line).lookingAt())) {
-            throw ErrorCode.INVALID.error("Cannot tell whether the quotes in " + path + " belong to its values. If it"
-                    + " is CSV, end its name in .csv and make its first line '" + String.join(",", columns)
-                    + "'. Otherwise give such values as arguments.");
-        }
-        return lines.stream().map(ofLine).toList();
-    }
-
-    private static boolean names(String header, String column) {
-        return ("," + header.replace("\"", "") + ",")
-                .toLowerCase(Locale.ROOT)
-                .contains("," + column.replace("\"", "").toLowerCase(Locale.ROOT) + ",");
-    }
-
-    private List<Object> cells(List<String> names) {
-        List<Column> columns = IntStream.range(0, names.size())
-                .mapToObj(i -> new Column(i + 1, names.get(i), Type.Primitive.STRING, false))
-                .toList();
-        List<Object> values = new ArrayList<>();
-        try (SystemScheduler scheduler = new SystemScheduler()) {
-            new RowInput(scheduler)
-                    .read(
-                            MediaType.CSV,
-                            new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
-                            columns,
-                            OPTIONS)
-                    .forEachRemaining(row -> values.add(row.length == 1 ? row[0] : Arrays.asList(row)));
+        try {
+            return read(index, ofLine);
         } catch (TidemarkException e) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot read " + path + " as CSV of " + String.join(", ", names) + ". Write one plain value a line"
-                            + " into a .txt file, which needs no options. The fault: " + e.getMessage(),
-                    e);
+            throw e.code() == ErrorCode.INVALID ? e.code().error(path + ": " + e.getMessage(), e) : e;
         }
-        return values.stream().filter(Objects::nonNull).toList();
+    }
+
+    private List<Object> read(Index index, Function<String, Object> ofLine) {
+        List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
+        boolean namedCsv = NAME_OF_CSV.matcher(path.toString()).matches();
+        // Tidemark's own CSV, under any name, ends its header so.
+        if (!lines.isEmpty() && (namedCsv || text.startsWith(lines.getFirst() + "\r\n"))) {
+            List<String> columns = index.status().columns();
+            List<String> header = namesIn(lines.getFirst());
+            List<Integer> fields = columns.stream()
+                    .map(column -> header.indexOf(column.strip().toLowerCase(Locale.ROOT)))
+                    .takeWhile(field -> field >= 0)
+                    .toList();
+            if (!fields.isEmpty()) {
+                return columns.size() > 1
+                                && header.size() == 1
+                                && lines.getLast().startsWith("[")
+                        ? plain(lines.subList(1, lines.size()), ofLine)
+                        : cells(fields, header.size());
+            }
+            if (namedCsv
+                    && lines.stream()
+                            .anyMatch(line -> !line.startsWith("[")
+                                    && (line.startsWith("\"") || namesIn(line).size() != 1))) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot tell whether its quotes and separators belong to its values. If it"
+                                + " is CSV, make its first line '" + String.join(",", columns)
+                                + "'. Otherwise end its name in .txt.");
+            }
+        }
+        if (lines.stream().anyMatch(GUARDED_CELL.asPredicate())) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot tell whether its quotes belong to its values. If it is CSV, end its"
+                            + " name in .csv and name the index's columns in its first line. Otherwise give such values as arguments.");
+        }
+        // A list is no CSV, so nothing has put a guard there unless the user says so.
+        boolean literal = !namedCsv && apostrophes == Apostrophes.AUTO;
+        return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
+    }
+
+    private List<Object> plain(List<String> lines, Function<String, Object> ofLine) {
+        return lines.stream().map(apostrophes::read).map(ofLine).toList();
+    }
+
+    /** None if the line is no CSV. */
+    private static List<String> namesIn(String line) {
+        try {
+            return records(line).stream()
+                    .flatMap(List::stream)
+                    .map(name -> Objects.requireNonNullElse(name, "").strip().toLowerCase(Locale.ROOT))
+                    .toList();
+        } catch (TidemarkException noCsv) {
+            return List.of();
+        }
+    }
+
+    private static List<List<@Nullable String>> records(String csv) {
+        return RowInput.cellsOf(new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)), StandardCharsets.UTF_8);
+    }
+
+    private List<Object> cells(List<Integer> fields, int width) {
+        List<Object> values = new ArrayList<>();
+        records(text).stream().skip(1).forEach(cells -> {
+            if (cells.size() != width) {
+                throw ErrorCode.INVALID.error(
+                        "The row " + cells + " has " + cells.size() + " fields, and the header has " + width
+                                + ". Put quotes around a value that holds the separator.");
+            }
+            List<@Nullable String> tuple = new ArrayList<>();
+            fields.forEach(field -> tuple.add(cells.get(field) instanceof String cell ? apostrophes.read(cell) : null));
+            Object value = tuple.size() == 1 ? tuple.getFirst() : tuple;
+            if (value != null) {
+                values.add(value);
+            }
+        });
+        return values;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.table;
 
+import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
 import io.tidemark.cli.common.ListedName;
 import io.tidemark.cli.common.TableBoundCommand;
@@ -11,6 +12,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,14 +62,17 @@ final class CreateTable extends TableBoundCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         List<ColumnDefinition> definitions = new ArrayList<>();
-        if (from != null) {
+        InputFile file = from == null ? null : input.file(terminal(), from);
+        if (file != null) {
             try (SystemScheduler scheduler = new SystemScheduler()) {
-                definitions.addAll(input.file(terminal(), from).columns(options.key(), scheduler));
+                definitions.addAll(file.columns(options.key(), scheduler));
             }
         }
         List<String> inFile = definitions.stream().map(ColumnDefinition::name).toList();
+        List<String> guessed = new ArrayList<>(inFile);
         for (String text : columns) {
             ColumnDefinition column = parse(text);
+            guessed.remove(column.name());
             if (inFile.contains(column.name())) {
                 definitions.set(inFile.indexOf(column.name()), column);
             } else {
@@ -79,7 +84,9 @@ final class CreateTable extends TableBoundCommand {
         required.forEach(schema::column);
         definitions.replaceAll(column -> new ColumnDefinition(
                 column.name(), column.type(), column.required() || required.contains(column.name())));
-        TableInfo created = options.create(client, table.name(), definitions).info();
+        TableInfo created = options.create(
+                        client, table.name(), definitions, guessed, file != null && file.type() != MediaType.PARQUET)
+                .info();
         report(created, () -> {
             terminal().println("Created table " + created.name() + ".\n");
             ShowTable.printColumns(terminal(), created);

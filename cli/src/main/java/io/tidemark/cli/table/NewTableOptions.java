@@ -6,7 +6,11 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.iceberg.metadata.KeyProperty;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import java.time.Duration;
@@ -46,8 +50,32 @@ public final class NewTableOptions {
         return key;
     }
 
-    public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns) {
-        return client.createTable(name, columns, key, retention, erasure);
+    /**
+     * @param fromFile those of the columns whose types a file gave
+     * @param fromText whether that file was CSV or JSON Lines
+     */
+    public Table create(
+            TidemarkClient client,
+            String name,
+            List<ColumnDefinition> columns,
+            List<String> fromFile,
+            boolean fromText) {
+        List<String> guessed = Schemas.create(columns, List.of()).columns().stream()
+                .filter(column -> fromFile.contains(column.name()) && InputRules.isRisky(column.type(), fromText))
+                .map(Column::name)
+                .toList();
+        Table table = client.createTable(name, columns, key, retention, erasure);
+        try {
+            if (!guessed.isEmpty()) {
+                table.markGuessed(guessed);
+            }
+        } catch (TidemarkException e) {
+            // A server of the last release has no such route, and reads input as it always did.
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+        }
+        return table;
     }
 
     /** As the properties of an Iceberg table. */

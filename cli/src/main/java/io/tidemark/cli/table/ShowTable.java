@@ -52,7 +52,8 @@ final class ShowTable extends TableBoundCommand {
         TextTable table = new TextTable(terminal::println, List.of("COLUMN", "TYPE", ""));
         for (ColumnDefinition column : info.columns()) {
             String note = info.key().contains(column.name()) ? "key" : column.required() ? "required" : "";
-            table.add(List.of(column.name(), column.type(), note));
+            String guess = info.guessedColumns().contains(column.name()) ? " (type from a file)" : "";
+            table.add(List.of(column.name(), column.type(), (note + guess).strip()));
         }
         table.flush();
     }

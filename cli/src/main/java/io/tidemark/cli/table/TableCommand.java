@@ -5,5 +5,12 @@ import picocli.CommandLine.Command;
 @Command(
         name = "table",
         description = "Create, show, change and drop tables.",
-        subcommands = {CreateTable.class, ListTables.class, ShowTable.class, AddColumn.class, DropTable.class})
+        subcommands = {
+            CreateTable.class,
+            ListTables.class,
+            ShowTable.class,
+            AddColumn.class,
+            TableInput.class,
+            DropTable.class
+        })
 public final class TableCommand {}

@@ -7,6 +7,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.text.InputRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -36,14 +37,14 @@ public final class DeleteCommand extends UploadingCommand {
     private List<String> keys = new ArrayList<>();
 
     @Override
-    List<String> upload(TableWriter writer) {
+    List<String> upload(TableWriter writer, InputRules rules) {
         if (files.isEmpty() && keys.isEmpty()) {
             throw ErrorCode.INVALID.error("Nothing to delete. Give --key VALUE, or a file of keys.");
         }
         List<Column> columns = writer.columns(PartKind.DELETES);
-        List<String> parts = new ArrayList<>(uploadFiles(writer, PartKind.DELETES, files));
+        List<String> parts = new ArrayList<>(uploadFiles(writer, PartKind.DELETES, rules, files));
         if (!keys.isEmpty()) {
-            parts.addAll(uploadRows(writer, PartKind.DELETES, keys.stream().map(key -> parse(key, columns))));
+            parts.addAll(uploadRows(writer, PartKind.DELETES, keys.stream().map(key -> parse(key, columns, rules))));
         }
         return parts;
     }
@@ -53,14 +54,18 @@ public final class DeleteCommand extends UploadingCommand {
         return "Deleted " + Words.count(rows, "key") + " from " + table;
     }
 
-    private static Object[] parse(String key, List<Column> columns) {
+    private static Object[] parse(String key, List<Column> columns, InputRules rules) {
         List<@Nullable String> texts = columns.size() == 1 ? Collections.singletonList(key) : Tuples.parse(key);
         if (texts.size() != columns.size() || texts.contains(null)) {
             throw ErrorCode.INVALID.error("Invalid key '" + key + "': give a value for each of "
                     + columns.stream().map(Column::name).toList());
         }
         return IntStream.range(0, columns.size())
-                .mapToObj(i -> Values.parse(columns.get(i).type(), Objects.requireNonNull(texts.get(i))))
+                .mapToObj(i -> {
+                    String text = Objects.requireNonNull(texts.get(i));
+                    rules.checkSpelling(columns.get(i), text);
+                    return Values.parse(columns.get(i).type(), text);
+                })
                 .toArray();
     }
 }

@@ -8,9 +8,9 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
-import io.tidemark.client.http.RepeatFailedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.util.List;
@@ -69,9 +69,9 @@ public final class ImportCommand extends CommittingCommand {
         }
         CommitOutcome.Done done;
         if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            done = commit(requestId -> importWhole(client, table, "iceberg", requestId, create));
+            done = commit(requestId -> importWhole(client, table, "iceberg", requestId));
         } else if (create && needsAllFooters(uris)) {
-            done = commit(requestId -> importWhole(client, table, "parquet", requestId, create));
+            done = commit(requestId -> importWhole(client, table, "parquet", requestId));
         } else {
             done = importFiles(client, table, uris, create);
         }
@@ -119,8 +119,7 @@ public final class ImportCommand extends CommittingCommand {
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
-    private CommitOutcome importWhole(
-            TidemarkClient client, Table table, String format, String requestId, boolean create) {
+    private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
         if (places.size() > 1) {
             throw ErrorCode.INVALID.error(
                     "Cannot import an Iceberg table or a partitioned folder with other places. Give it alone, for a new table.");
@@ -143,9 +142,7 @@ public final class ImportCommand extends CommittingCommand {
             return new CommitOutcome.Done(
                     reply.path("instant").asLong(), reply.path("repeated").asBoolean());
         } catch (TidemarkException e) {
-            // A server of 0.3.0 does not know the table that a lost attempt has made.
-            boolean mayBeOwn = create && e instanceof RepeatFailedException && e.code() == ErrorCode.EXISTS;
-            if (e.code() != ErrorCode.UNAVAILABLE && !mayBeOwn) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
             return new CommitOutcome.Unknown(requestId, e.getMessage());
@@ -154,7 +151,13 @@ public final class ImportCommand extends CommittingCommand {
 
     private CommitOutcome.Done importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {
         if (create) {
-            options.create(client, table.name(), client.columnsOf(uris.getFirst()));
+            List<ColumnDefinition> columns = client.columnsOf(uris.getFirst());
+            options.create(
+                    client,
+                    table.name(),
+                    columns,
+                    columns.stream().map(ColumnDefinition::name).toList(),
+                    false);
         }
         try {
             return commit(requestId -> table.importFiles(requestId, uris, upsert));

@@ -4,13 +4,13 @@ import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
 import io.tidemark.client.CommitOutcome;
 import io.tidemark.client.Table;
+import io.tidemark.client.TableInfo;
 import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +42,16 @@ abstract class UploadingCommand extends CommittingCommand {
     private Consumer<Map<String, String>> onDurations = _ -> {};
 
     /** Returns the parts, in order. */
-    abstract List<String> upload(TableWriter writer);
+    abstract List<String> upload(TableWriter writer, InputRules rules);
 
     abstract String summary(long rows, String table);
 
     @Override
     protected final void run(TidemarkClient client, Table table) throws IOException {
-        onDurations = units -> announce(client, table, units);
+        onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
-            parts = upload(store == null ? table.writer() : table.writer(store));
+            parts = upload(store == null ? table.writer() : table.writer(store), rulesOf(table.info()));
         }
         CommitOutcome.Done done = commit(requestId -> table.commit(requestId, parts));
         if (done.repeated()) {
@@ -61,13 +63,13 @@ abstract class UploadingCommand extends CommittingCommand {
                 summary(rows, table.name()) + " at instant " + done.instant() + ".");
     }
 
-    final List<String> uploadFiles(TableWriter writer, PartKind kind, List<String> names) {
+    final List<String> uploadFiles(TableWriter writer, PartKind kind, InputRules rules, List<String> names) {
         List<InputFile> files =
                 names.stream().map(name -> input.file(terminal(), name)).toList();
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
-                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, onDurations)) {
+                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, rules, onDurations)) {
                     parts.addAll(uploadRows(writer, kind, read));
                 }
             }
@@ -87,14 +89,12 @@ abstract class UploadingCommand extends CommittingCommand {
         return direct != null || "file".equals(config.main().getScheme()) ? Stores.open(config) : null;
     }
 
-    private static void announce(TidemarkClient client, Table table, Map<String, String> units) {
-        try {
-            client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
-        } catch (TidemarkException e) {
-            // A server of 0.3.0 has no such route, and a missing table fails the commit.
-            if (e.code() != ErrorCode.NOT_FOUND) {
-                throw e;
-            }
-        }
+    /** Any last columns of a table that has no note of them may have been added under a running writer. */
+    private static InputRules rulesOf(TableInfo table) {
+        boolean replacesRows = !table.key().isEmpty() && table.storedRows() > 0;
+        return new InputRules(
+                table.name(),
+                Set.copyOf(table.guessedColumns()),
+                replacesRows ? Objects.requireNonNullElse(table.expectedColumns(), 1) : 0);
     }
 }

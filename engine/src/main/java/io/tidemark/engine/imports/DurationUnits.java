@@ -1,17 +1,19 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import io.tidemark.format.text.RowInput;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A duration is the number that its file stores, so a column keeps to one unit. A table property remembers which. */
 public final class DurationUnits {
@@ -19,24 +21,23 @@ public final class DurationUnits {
 
     private static final List<String> UNITS = List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
 
+    private final Set<String> wideFields;
     private final Map<String, String> properties;
-    private final Function<String, Earlier> earlier;
+    private final Function<String, Optional<String>> earlier;
     private final Map<String, String> units = new TreeMap<>();
     private final Map<String, String> added = new TreeMap<>();
 
-    /** What a table with no property for a field already holds in it. */
-    record Earlier(boolean values, @Nullable String unit) {
-        static final Earlier NOTHING = new Earlier(false, null);
-        static final Earlier UNKNOWN = new Earlier(true, null);
-    }
-
     /** For a new table. */
-    public DurationUnits() {
-        this(Map.of(), _ -> Earlier.NOTHING);
+    public DurationUnits(Schema schema) {
+        this(schema, Map.of(), _ -> Optional.empty());
     }
 
-    /** @param properties the table's */
-    DurationUnits(Map<String, String> properties, Function<String, Earlier> earlier) {
+    /**
+     * @param properties the table's
+     * @param earlier the unit that the table's files show for a field that has no property
+     */
+    DurationUnits(Schema schema, Map<String, String> properties, Function<String, Optional<String>> earlier) {
+        this.wideFields = TimesOfDay.possibleFields(schema.columns());
         this.properties = properties;
         this.earlier = earlier;
     }
@@ -64,30 +65,41 @@ public final class DurationUnits {
         });
     }
 
-    /** Throws {@code invalid} if the table or an earlier file has another unit. */
+    /**
+     * Throws {@code invalid} if the table or an earlier file has another unit.
+     *
+     * @param unitsByField as {@link RowInput#unitsIn} gives them
+     */
     public void add(String location, Map<String, String> unitsByField) {
-        unitsByField.forEach((field, unit) -> {
+        unitsByField.forEach((field, given) -> {
+            String unit = asStored(field, given);
             if (!UNITS.contains(unit)) {
                 throw ErrorCode.INVALID.error("Invalid unit '" + unit + "': use " + String.join(", ", UNITS));
             }
             String known = units.computeIfAbsent(field, _ -> settle(field, unit));
             if (!unit.equals(known)) {
-                throw ErrorCode.INVALID.error("Cannot use " + location + ": its durations in '" + field + "' count "
-                        + unit + ", and those of other files " + known + ". Write it in " + known + ".");
+                throw ErrorCode.INVALID.error("Cannot use " + location + ": its "
+                        + (unit.equals(given) ? "durations" : "times of day")
+                        + " in '" + field + "' count " + unit + ", and the durations or times of other files " + known
+                        + ". Write it as durations in " + known + ".");
             }
         });
     }
 
-    /** Beside values of an unknown unit nothing is recorded, since that could shut out the files that match them. */
+    /** A time of day becomes the duration since midnight, in the one unit that its column's type has for those. */
+    private String asStored(String field, String unit) {
+        if (!unit.equals(TimesOfDay.IN_UPLOAD)) {
+            return unit;
+        }
+        return wideFields.contains(field) ? TimesOfDay.MICROSECONDS : "milliseconds";
+    }
+
     private String settle(String field, String offered) {
         if (properties.get(PREFIX + field) instanceof String recorded) {
             return recorded;
         }
-        Earlier before = earlier.apply(field);
-        String unit = Objects.requireNonNullElse(before.unit, offered);
-        if (before.unit != null || !before.values) {
-            added.put(PREFIX + field, unit);
-        }
+        String unit = earlier.apply(field).map(shown -> asStored(field, shown)).orElse(offered);
+        added.put(PREFIX + field, unit);
         return unit;
     }
 

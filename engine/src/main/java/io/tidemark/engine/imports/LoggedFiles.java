@@ -21,9 +21,9 @@ public record LoggedFiles(NodeContext context, ImportPolicy policy) {
     private static final int PARALLEL_LOOKS = 128;
     private static final int PARALLEL_LOOKS_IN_FOLDERS = 8;
 
-    /** As Iceberg's Java and Python libraries name a data file: maybe a hash, its partition's number, its task's, and its write's UUID. */
+    /** As Iceberg's Java and Python libraries name a data file: maybe a hash, its partition's number, its task's, and its write's UUID. Trino has its query's id in place of the numbers. */
     private static final Pattern NAMED_BY_ICEBERG = Pattern.compile(
-            ".*/([01]+-)?[0-9]{5,}-[0-9]+-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
+            ".*/(([01]+-)?[0-9]{5,}-[0-9]+|[0-9]{8}_[0-9]{6}_[0-9]{5,}_[a-z0-9]{5})-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
 
     /** Takes checked locations. */
     public void requireLive(List<String> files) {

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
@@ -19,6 +20,8 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.text.InputRules;
+import io.tidemark.format.text.RowInput;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.Committed;
@@ -38,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +65,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private record Checked(Commit commit, KeyCheck keys) {}
 
-    private record Found(SharedInspection.Offer offer, Map<String, String> durationUnits, Set<String> timesOfDay) {}
+    private record Found(SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay) {}
 
     /** The file of that name, or the data files of a folder. */
     public List<String> filesAt(String place) {
@@ -161,21 +165,23 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         if (commit.imports() || first) {
             new LoggedFiles(context, policy).requireLive(files);
         }
-        List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), file));
-        DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
-        found.forEach(file -> units.add(file.offer.location(), file.durationUnits));
+        InputRules rules = InputProperties.rulesOf(table);
+        List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), rules, file));
         TimeUnits times = times(table);
         found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
+        DurationUnits units = unitsOf(table);
+        found.forEach(file -> units.add(file.offer.location(), file.units));
+        Map<String, String> changes = new TreeMap<>(units.added());
+        changes.putAll(PathLevels.checkNew(table, files));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
         KeyCheck unread =
                 first && table.schema().keyed() && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
         boolean checksKeys = unread == KeyCheck.SKIPPED && files.size() <= FirstImportKeys.MOST_FILES;
         if (!checksKeys
-                && units.added().isEmpty()
+                && changes.isEmpty()
                 && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
             return new Checked(commit, unread);
         }
-        PathLevels.checkNew(table, offers);
         PathSpellings.check(table, offers);
         List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
                 .inspect(offers, PARALLEL_READS);
@@ -187,7 +193,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         if (duplicate.isPresent() && commit.imports()) {
             throw duplicate.get().refuse();
         }
-        declare(table, sources, units);
+        changes.putAll(PathColumns.changes(
+                table.header().properties(),
+                sources.stream().map(ParquetSource::binding).toList()));
+        declare(table, changes);
         return new Checked(
                 new Commit(
                         commit.requestId(),
@@ -204,22 +213,26 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
      * the parts of one commit may differ.
      */
     public void holdToUnits(TableState table, Map<String, String> unitsByField) {
-        DurationUnits units = new DurationUnits(table.header().properties(), field -> earlier(table, field));
-        Map<String, String> durations = new TreeMap<>(unitsByField);
-        durations.values().removeIf(TimesOfDay.IN_UPLOAD::equals);
         // A duration in microseconds may be one that fastparquet has stored as a time of day.
         List<String> timesOfDay = unitsByField.keySet().stream()
                 .filter(field ->
-                        durations.getOrDefault(field, TimesOfDay.MICROSECONDS).equals(TimesOfDay.MICROSECONDS))
+                        List.of(TimesOfDay.IN_UPLOAD, TimesOfDay.MICROSECONDS).contains(unitsByField.get(field)))
                 .toList();
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
-        units.add("the Parquet file", durations);
-        declare(table, List.of(), units);
+        DurationUnits units = unitsOf(table);
+        units.add("the Parquet file", unitsByField);
+        declare(table, units.added());
     }
 
-    /** Earlier releases recorded no unit, but the oldest file with a value shows it if it is still as its writer left it. */
-    private DurationUnits.Earlier earlier(TableState table, String field) {
-        List<DataFile> all = table.retainedFiles().toList();
+    private DurationUnits unitsOf(TableState table) {
+        return new DurationUnits(table.schema(), table.header().properties(), field -> earlier(table, field));
+    }
+
+    /** Earlier releases recorded no unit, but a file shows it if it is still as its writer left it. */
+    private Optional<String> earlier(TableState table, String field) {
+        List<DataFile> all = table.retainedFiles()
+                .filter(file -> file.source().etag() != null)
+                .toList();
         // A column that was added later has its values in the newest.
         Stream<DataFile> newest =
                 all.stream().skip(Math.max(FILES_ASKED_FOR_A_UNIT, all.size() - FILES_ASKED_FOR_A_UNIT));
@@ -232,24 +245,24 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 if (e.code() == ErrorCode.UNAVAILABLE) {
                     throw e;
                 }
-                return DurationUnits.Earlier.UNKNOWN;
+                continue;
             }
-            if (outline.mayHoldValuesOf(field)) {
-                return new DurationUnits.Earlier(true, outline.durationUnits().get(field));
+            if (RowInput.unitsIn(outline).get(field) instanceof String unit) {
+                return Optional.of(unit);
             }
         }
-        return DurationUnits.Earlier.NOTHING;
+        return Optional.empty();
     }
 
     private String realPath(Schema schema, String named) {
         String real = policy.check(named);
         return real.equals(named) || !PathValues.of(named).namesAny(schema)
                 ? real
-                : find(schema, named).offer.location();
+                : find(schema, InputRules.NONE, named).offer.location();
     }
 
     /** A file is known by its real path, so a value that only a link's path has would be lost. */
-    private Found find(Schema schema, String named) {
+    private Found find(Schema schema, InputRules rules, String named) {
         String real = policy.check(named);
         FileOutline file = context.parquet().outlineOf(real);
         Binding binding = PathValues.of(real).bind(schema, file);
@@ -263,9 +276,18 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         + column.name() + "'. Put the file itself there.");
             }
         }
+        try {
+            Set<Integer> inPath = schema.columns().stream()
+                    .filter(link::names)
+                    .map(Column::id)
+                    .collect(Collectors.toSet());
+            rules.checkParquet(schema.columns(), file, inPath);
+        } catch (TidemarkException unclear) {
+            throw link.refuse(unclear.getMessage());
+        }
         return new Found(
                 new SharedInspection.Offer(real, binding),
-                file.durationUnits(),
+                RowInput.unitsIn(file),
                 TimesOfDay.unitsIn(file).keySet());
     }
 
@@ -273,11 +295,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return server.reader(table).timeUnits();
     }
 
-    private void declare(TableState table, List<ParquetSource> sources, DurationUnits units) {
-        Map<String, String> changes = new TreeMap<>(units.added());
-        changes.putAll(PathColumns.changes(
-                table.header().properties(),
-                sources.stream().map(ParquetSource::binding).toList()));
+    private void declare(TableState table, Map<String, String> changes) {
         if (!changes.isEmpty()) {
             alter(table, new AlterTable(new TableAltered(null, changes, List.of())));
         }

@@ -2,19 +2,24 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.commit.SharedInspection.Offer;
-import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Refuses a level of {@code name=value} folders that a table has no column for, since its values would be lost. */
-final class PathLevels {
+public final class PathLevels {
     private PathLevels() {}
 
     /** For the files of a folder: each level inside it needs a column. */
@@ -28,38 +33,62 @@ final class PathLevels {
         }
     }
 
-    /** However the files were named: a level under the table's partitions needs one, unless earlier files have it too. */
-    static void checkNew(TableState table, List<Offer> files) {
-        Set<String> seen = new HashSet<>();
-        for (Offer file : files) {
-            List<String> levels = file.binding().constants().isEmpty()
-                    ? List.of()
-                    : unknownInner(table.schema(), file.location()).toList();
-            for (String level : levels) {
-                if (seen.add(level) && isNew(table, level)) {
-                    throw unknown(file.location(), level);
+    /**
+     * However the files were named: a level beside the table's partitions needs one, unless earlier files had it too.
+     * Returns the properties that remember those, since the earlier files may be compacted away.
+     */
+    static Map<String, String> checkNew(TableState table, List<String> files) {
+        Map<String, String> properties = table.header().properties();
+        Set<String> passed = new TreeSet<>(
+                List.of(properties.getOrDefault(TableAltered.PASSED_LEVELS, "").split("/")));
+        boolean partitioned = !PathColumns.of(properties).isEmpty();
+        boolean grown = false;
+        for (String file : files) {
+            for (String level : unknownLevels(table.schema(), file)) {
+                if (passed.add(level.toLowerCase(Locale.ROOT))) {
+                    if (partitioned && !isInRetainedFiles(table, level)) {
+                        throw unknown(file, level);
+                    }
+                    grown = true;
                 }
             }
         }
+        return grown ? Map.of(TableAltered.PASSED_LEVELS, String.join("/", passed)) : Map.of();
     }
 
-    private static boolean isNew(TableState table, String level) {
-        return partitioned(table).findAny().isPresent()
-                && partitioned(table)
-                        .noneMatch(file -> unknownInner(table.schema(), file).anyMatch(level::equalsIgnoreCase));
+    /** The properties of a new table of these files. */
+    public static Map<String, String> passedIn(Schema schema, List<String> files) {
+        String passed = files.stream()
+                .flatMap(file -> unknownLevels(schema, file).stream())
+                .map(level -> level.toLowerCase(Locale.ROOT))
+                .distinct()
+                .collect(Collectors.joining("/"));
+        return passed.isEmpty() ? Map.of() : Map.of(TableAltered.PASSED_LEVELS, passed);
     }
 
-    private static Stream<String> partitioned(TableState table) {
-        return table.retainedFiles(FileTrait.WITH_PATH_VALUES)
+    private static boolean isInRetainedFiles(TableState table, String level) {
+        return table.retainedFiles(FileTrait.OUTSIDE_STORE)
                 .map(DataFile::source)
-                .map(ParquetSource::location);
+                .flatMap(source -> unknownLevels(table.schema(), source.location()).stream())
+                .anyMatch(level::equalsIgnoreCase);
     }
 
-    private static Stream<String> unknownInner(Schema schema, String file) {
-        return PathValues.of(file).partitions().stream()
-                .dropWhile(level -> !isColumn(schema, level))
-                .filter(level -> !isColumn(schema, level))
-                .map(PartitionFolder::column);
+    /** Those inside the outermost level that is a column, and those directly around it. A plain folder ends a table. */
+    private static List<String> unknownLevels(Schema schema, String file) {
+        List<String> unknown = new ArrayList<>();
+        boolean inside = false;
+        for (String name : file.substring(0, file.lastIndexOf('/')).split("/", -1)) {
+            Optional<PartitionFolder> level =
+                    name.contains("=") ? PartitionFolder.of(name, Locations.isFileUri(file)) : Optional.empty();
+            if (level.isEmpty() && !inside) {
+                unknown.clear();
+            } else if (level.isPresent() && isColumn(schema, level.get())) {
+                inside = true;
+            } else {
+                level.map(PartitionFolder::column).ifPresent(unknown::add);
+            }
+        }
+        return inside ? unknown : List.of();
     }
 
     private static boolean isColumn(Schema schema, PartitionFolder level) {

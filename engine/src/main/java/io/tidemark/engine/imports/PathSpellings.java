@@ -1,12 +1,14 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
@@ -15,17 +17,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Keeps {@code account=007} from being taken for {@code account=7}, unless the user said that the column is a number. */
 public final class PathSpellings {
     private static final List<Type> GUESSED_TYPES = List.of(Type.Primitive.LONG, Type.Primitive.DATE);
-
-    /** Such numbers are padded only so that their folders sort, as in {@code month=01} or {@code event_hour=07}. */
-    private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
-            + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
-            + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
 
     private PathSpellings() {}
 
@@ -53,8 +49,9 @@ public final class PathSpellings {
     private static void checkGuess(TableState table, Column column, Map<String, String> filesByText) {
         Type type = column.type();
         if (!GUESSED_TYPES.contains(type)
-                || PathColumns.isDeclared(table.header().properties(), column.id())
-                || PART_OF_A_TIME.matcher(column.name()).matches()
+                || (PathColumns.isDeclared(table.header().properties(), column.id())
+                        && InputProperties.guessed(table.header()).noneMatch(column::equals))
+                || InputRules.namesPartOfATime(column.name())
                 || filesByText.keySet().stream().allMatch(text -> survives(type, text))) {
             return;
         }
@@ -65,11 +62,13 @@ public final class PathSpellings {
         filesByText.forEach((text, file) -> {
             if (!survives(type, text)) {
                 throw PathValues.of(file)
-                        .refuse(column.name() + "=" + text + " would read as " + usual(type, text) + " in this "
-                                + Types.name(type) + " column, and nothing shows that its spelling does not matter."
-                                + " Rename the folder if that is meant. Otherwise create a new table with the column as "
-                                + Types.name(type)
-                                + " to allow it, or as string to keep it, and import all into that.");
+                        .refuse(
+                                column.name() + "=" + text + " would read as " + usual(type, text) + " in this "
+                                        + Types.name(type)
+                                        + " column, and nothing shows that its spelling does not matter."
+                                        + " If it does not, say so once with `tidemark table input " + table.name()
+                                        + " --declare " + column.name()
+                                        + "`. Otherwise create a new table with the column as string, and import all into that.");
             }
         });
     }

@@ -14,10 +14,8 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -28,28 +26,15 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final String SEPARATORS = ",;\t|";
     private static final int HEADER_CHARACTERS = 16_384;
     private static final int MOST_FIELDS = 1 << 16;
-    private static final int MOST_CHARACTERS_AHEAD = 64 << 10;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
 
     /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
     private record Separator(char character, boolean spaced) {}
 
-    /**
-     * A cell is null if it is empty and has no quotes.
-     *
-     * @param firstSpareQuotes the first cell with quotes that it does not need, or -1
-     */
-    record Line(long number, List<@Nullable String> cells, int quotedCells, int firstSpareQuotes) {
-        boolean spareQuotes() {
-            return firstSpareQuotes >= 0;
-        }
-
+    /** A cell is null if it is empty and has no quotes. */
+    record Line(long number, List<@Nullable String> cells, int quotedCells) {
         boolean allQuoted() {
             return quotedCells == cells.size();
-        }
-
-        boolean valuesQuoted() {
-            return quotedCells == cells.stream().filter(Objects::nonNull).count();
         }
 
         boolean empty() {
@@ -63,9 +48,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     private final Charset charset;
     private final Separator separator;
-    private final boolean hasLineMark;
     private final Iterator<Line> records;
-    private final Deque<Line> ahead = new ArrayDeque<>();
     private long lastLine;
 
     CsvLines(InputStream input, Charset charset) {
@@ -73,7 +56,6 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
         try {
             this.separator = separatorOf(text);
-            this.hasLineMark = LineMark.isIn(text);
         } catch (IOException e) {
             throw failure(e);
         }
@@ -92,10 +74,6 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         return separator.character();
     }
 
-    boolean hasLineMark() {
-        return hasLineMark;
-    }
-
     /** The first line that holds anything. */
     Line header() {
         while (hasNext()) {
@@ -107,27 +85,8 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         throw InputErrors.atLine(1, "The file is empty. Its first line must name the columns.");
     }
 
-    /** Some of the lines after the one that was taken last. They are still to be taken. */
-    List<Line> upcoming() {
-        for (long characters = 0; characters < MOST_CHARACTERS_AHEAD; ) {
-            Line line = parse();
-            if (line == null) {
-                break;
-            }
-            ahead.add(line);
-            characters += line.cells().stream()
-                    .mapToLong(cell -> 1 + (cell == null ? 0 : cell.length()))
-                    .sum();
-        }
-        return List.copyOf(ahead);
-    }
-
     @Override
     protected @Nullable Line read() {
-        return ahead.isEmpty() ? parse() : ahead.remove();
-    }
-
-    private @Nullable Line parse() {
         try {
             return records.hasNext() ? records.next() : null;
         } catch (UncheckedIOException e) {
@@ -191,13 +150,11 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private final class Cells extends AbstractBaseCsvCallbackHandler<Line> {
         private List<@Nullable String> cells = List.of();
         private int quotedCells;
-        private int firstSpareQuotes;
 
         @Override
         protected void handleBegin(long startingLineNumber) {
             lastLine = startingLineNumber;
             quotedCells = 0;
-            firstSpareQuotes = -1;
             cells = new ArrayList<>(cells.size());
         }
 
@@ -210,9 +167,6 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             int skipped = separator.spaced() && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
             String cell = new String(text, offset + skipped, length - skipped);
             cells.add(cell.isEmpty() && !quoted ? null : cell);
-            if (firstSpareQuotes < 0 && quoted && !CsvOutput.needsQuotes(cell)) {
-                firstSpareQuotes = index;
-            }
             quotedCells += quoted ? 1 : 0;
         }
 
@@ -223,7 +177,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
         @Override
         protected Line buildRecord() {
-            return new Line(getStartingLineNumber(), cells, quotedCells, firstSpareQuotes);
+            return new Line(getStartingLineNumber(), cells, quotedCells);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.Values;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -37,11 +38,11 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quote
 
     /** What an apostrophe before the start of a formula means. */
     public enum Apostrophes {
-        /** Text, except in the lines that Tidemark marked as guarded. */
+        /** An error, since nothing in a file shows whose it is. Output gets the {@link FormulaGuard}. */
         AUTO,
         /** Always text. Output gets no {@link FormulaGuard}. */
         KEEP,
-        /** Always the guard, as in files of earlier releases. */
+        /** Always the guard, as in Tidemark's own files. */
         REMOVE;
 
         public static Apostrophes of(boolean rawText, boolean guardedText) {
@@ -49,6 +50,18 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quote
                 throw ErrorCode.INVALID.error("Cannot use both raw-text and guarded-text. Choose one.");
             }
             return rawText ? KEEP : guardedText ? REMOVE : AUTO;
+        }
+
+        /** The text that a cell stands for. */
+        public String read(String cell) {
+            if (this == AUTO && FormulaGuard.looksProtected(cell)) {
+                throw ErrorCode.INVALID.error(
+                        "The apostrophe of \"" + Values.abbreviate(cell) + "\" could be part of the"
+                                + " text, or the guard against formulas that Tidemark writes. Give --guarded-text to remove it"
+                                + " from rows that came from Tidemark, or --raw-text to keep it (over HTTP, 'text/csv;"
+                                + " guarded-text=true').");
+            }
+            return this == REMOVE ? FormulaGuard.restore(cell) : cell;
         }
     }
 

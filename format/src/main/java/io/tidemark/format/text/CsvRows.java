@@ -7,6 +7,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -23,17 +24,18 @@ final class CsvRows extends Lookahead<Object[]> {
     private final CsvOptions options;
     private final LongConsumer built;
     private final int[] positions;
-    private final GuardedLines guards;
+    private final InputRules rules;
     private boolean allQuoted;
 
-    CsvRows(InputStream input, List<Column> columns, CsvOptions options, LongConsumer built) {
+    CsvRows(InputStream input, List<Column> columns, CsvOptions options, InputRules rules, LongConsumer built) {
+        this.rules = rules;
         this.built = built;
         this.lines = new CsvLines(input, options.charset());
         this.columns = columns;
         this.options = options;
         CsvLines.Line header = lines.header();
         this.positions = positionsOf(header, new ColumnNames(columns));
-        this.guards = new GuardedLines(options.apostrophes(), header, lines);
+        rules.requireColumns(columns, column -> Arrays.stream(positions).anyMatch(given -> given == column));
         this.allQuoted = header.allQuoted();
     }
 
@@ -60,7 +62,7 @@ final class CsvRows extends Lookahead<Object[]> {
             try {
                 if (!isPadding(line)) {
                     allQuoted &= line.allQuoted();
-                    return rowOf(line.cells(), guards.isGuarded(line));
+                    return rowOf(line.cells());
                 }
             } catch (TidemarkException e) {
                 throw e.code() == ErrorCode.INVALID ? InputErrors.atLine(line.number(), e.getMessage()) : e;
@@ -83,7 +85,7 @@ final class CsvRows extends Lookahead<Object[]> {
         return options.emptyRows() != CsvOptions.EmptyRows.KEEP;
     }
 
-    private Object[] rowOf(List<@Nullable String> cells, boolean guarded) {
+    private Object[] rowOf(List<@Nullable String> cells) {
         if (cells.size() != positions.length) {
             throw ErrorCode.INVALID.error("It has " + cells.size() + " fields and the header has " + positions.length
                     + ". Put quotes around a value that holds '" + lines.separator() + "' or a line break.");
@@ -92,10 +94,7 @@ final class CsvRows extends Lookahead<Object[]> {
         for (int i = 0; i < positions.length; i++) {
             String cell = cells.get(i);
             if (positions[i] != UNNAMED) {
-                Column column = columns.get(positions[i]);
-                // Only text can have an apostrophe of its own.
-                boolean restore = guarded || column.type() != Type.Primitive.STRING;
-                row[positions[i]] = valueOf(column, restore && cell != null ? FormulaGuard.restore(cell) : cell);
+                row[positions[i]] = valueOf(columns.get(positions[i]), cell);
             } else if (cell != null && !cell.isBlank()) {
                 throw ErrorCode.INVALID.error(
                         "Field " + (i + 1) + " holds '" + Values.abbreviate(cell) + "' but has no name in the header");
@@ -106,7 +105,7 @@ final class CsvRows extends Lookahead<Object[]> {
 
     private @Nullable Object valueOf(Column column, @Nullable String cell) {
         try {
-            Object value = cell == null ? null : parse(column.type(), cell);
+            Object value = cell == null ? null : parse(column, unguarded(column, cell));
             if (value == null && column.required()) {
                 throw ErrorCode.INVALID.error("A value is required");
             }
@@ -114,6 +113,11 @@ final class CsvRows extends Lookahead<Object[]> {
         } catch (TidemarkException e) {
             throw InputErrors.inColumn(column, e);
         }
+    }
+
+    private String unguarded(Column column, String cell) {
+        // Only text can have an apostrophe of its own.
+        return column.type() == Type.Primitive.STRING ? options.apostrophes().read(cell) : FormulaGuard.restore(cell);
     }
 
     private boolean emptyIsNull() {
@@ -125,7 +129,8 @@ final class CsvRows extends Lookahead<Object[]> {
         return options.quotedEmpty() == CsvOptions.QuotedEmpty.NULL;
     }
 
-    private @Nullable Object parse(Type type, String cell) {
+    private @Nullable Object parse(Column column, String cell) {
+        Type type = column.type();
         if (cell.isEmpty() && (type == Type.Primitive.STRING || type == Type.Primitive.BINARY) && emptyIsNull()) {
             return null;
         }
@@ -133,6 +138,7 @@ final class CsvRows extends Lookahead<Object[]> {
             return cell;
         }
         String text = cell.strip();
+        rules.checkSpelling(column, text);
         // Spreadsheets save with semicolons where the comma is the decimal mark, and there 1.234 is over a thousand.
         if (lines.separator() == ';' && THOUSANDS_OR_FRACTION.matcher(text).matches()) {
             throw ErrorCode.INVALID.error(

@@ -1,11 +1,8 @@
 package io.tidemark.format.text;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * Keeps a spreadsheet from running a user's text as a formula, by the apostrophe that spreadsheets themselves use. Text
- * that already has such apostrophes gets one more, so restoring undoes protecting exactly. {@link GuardedLines}
- * decides where to restore.
+ * that already has such apostrophes gets one more, so restoring undoes protecting exactly.
  */
 final class FormulaGuard {
     private FormulaGuard() {}
@@ -14,8 +11,8 @@ final class FormulaGuard {
         return startsFormula(text) ? "'" + text : text;
     }
 
-    static boolean looksProtected(@Nullable String cell) {
-        return cell != null && cell.startsWith("'") && startsFormula(cell);
+    static boolean looksProtected(String cell) {
+        return cell.startsWith("'") && startsFormula(cell);
     }
 
     static String restore(String cell) {

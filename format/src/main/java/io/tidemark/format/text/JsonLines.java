@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class JsonLines<T> extends Lookahead<T> {
     interface Item<T> {
         T read(JsonParser json) throws IOException;
+
+        default void finish() {}
     }
 
     private final JsonParser json;
@@ -38,6 +40,14 @@ final class JsonLines<T> extends Lookahead<T> {
 
     @Override
     protected @Nullable T read() {
+        T next = parse();
+        if (next == null) {
+            item.finish();
+        }
+        return next;
+    }
+
+    private @Nullable T parse() {
         try {
             boolean first = json.getLastClearedToken() == null && !json.hasCurrentToken();
             JsonToken token = json.nextToken();

@@ -5,30 +5,48 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Reads rows that are JSON objects by column name. */
-public final class JsonRowReader {
+public final class JsonRowReader implements JsonLines.Item<Object[]> {
     private final List<Column> columns;
     private final ColumnNames names;
+    private final InputRules rules;
     private final LongConsumer built;
+    private final BitSet inAnyRow = new BitSet();
 
     public JsonRowReader(List<Column> columns) {
-        this(columns, JsonValues.UNMETERED);
+        this(columns, InputRules.NONE, JsonValues.UNMETERED);
     }
 
-    JsonRowReader(List<Column> columns, LongConsumer built) {
+    JsonRowReader(List<Column> columns, InputRules rules, LongConsumer built) {
+        this.rules = rules;
         this.built = built;
         this.columns = columns;
         this.names = new ColumnNames(columns);
     }
 
     /** Reads the row at the parser's current token. */
+    @Override
     public Object[] read(JsonParser json) throws IOException {
         if (json.currentToken() != JsonToken.START_OBJECT) {
             throw ErrorCode.INVALID.error("A row must be a JSON object, but this is " + JsonValues.describe(json));
         }
-        return JsonValues.readObject(columns, names, json, built);
+        return JsonValues.readObject(columns, names, json, built, (position, text) -> {
+            inAnyRow.set(position);
+            if (text != null) {
+                rules.checkSpelling(columns.get(position), text);
+            }
+        });
+    }
+
+    /** A row may leave out its nulls, so only a column that no row names is missing. */
+    @Override
+    public void finish() {
+        if (!inAnyRow.isEmpty()) {
+            rules.requireColumns(columns, inAnyRow::get);
+        }
     }
 }

@@ -83,7 +83,8 @@ public final class JsonValues {
         if (type instanceof Type.Struct struct && token == JsonToken.START_OBJECT) {
             // It has every field, however few the text gives.
             built.accept(MAP_BYTES + (long) FIELD_BYTES * struct.fields().size());
-            Object[] values = readObject(struct.fields(), new ColumnNames(struct.fields()), json, built);
+            Object[] values =
+                    readObject(struct.fields(), new ColumnNames(struct.fields()), json, built, (position, text) -> {});
             Map<String, @Nullable Object> fields = new LinkedHashMap<>();
             for (int i = 0; i < values.length; i++) {
                 fields.put(struct.fields().get(i).name(), values[i]);
@@ -167,13 +168,22 @@ public final class JsonValues {
         }
     }
 
-    static Object[] readObject(List<Column> columns, ColumnNames names, JsonParser json, LongConsumer built)
+    /** Sees each field of an object before it is read. */
+    interface FieldCheck {
+        /** @param text null unless it is a number in quotes */
+        void check(int position, @Nullable String text);
+    }
+
+    static Object[] readObject(
+            List<Column> columns, ColumnNames names, JsonParser json, LongConsumer built, FieldCheck check)
             throws IOException {
         Object[] values = new Object[columns.size()];
         BitSet seen = new BitSet(values.length);
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             int position = names.claim(name, seen);
-            json.nextToken();
+            boolean quotedNumber = json.nextToken() == JsonToken.VALUE_STRING
+                    && isNumber(columns.get(position).type());
+            check.check(position, quotedNumber ? json.getText() : null);
             values[position] = readField(columns.get(position), json, built);
         }
         names.requireAll(seen);

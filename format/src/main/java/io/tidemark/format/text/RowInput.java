@@ -19,9 +19,12 @@ import io.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -34,14 +37,16 @@ public final class RowInput {
     private static final long FOOTER_CACHE_BYTES = 16 << 20;
 
     private final Scheduler scheduler;
+    private final InputRules rules;
     private final Consumer<Map<String, String>> onDurations;
 
     public RowInput(Scheduler scheduler) {
-        this(scheduler, units -> {});
+        this(scheduler, InputRules.NONE, units -> {});
     }
 
     /** @param onDurations gets the units of a Parquet file that has durations or times of day before any row is read, and may refuse it */
-    public RowInput(Scheduler scheduler, Consumer<Map<String, String>> onDurations) {
+    public RowInput(Scheduler scheduler, InputRules rules, Consumer<Map<String, String>> onDurations) {
+        this.rules = rules;
         this.scheduler = scheduler;
         this.onDurations = onDurations;
     }
@@ -65,8 +70,9 @@ public final class RowInput {
     private Iterator<Object[]> read(
             MediaType type, InputStream input, List<Column> columns, CsvOptions options, LongConsumer built) {
         return switch (type) {
-            case CSV -> new CsvRows(input, columns, options, built);
-            case JSON, JSON_LINES -> new JsonLines<>(input, options.charset(), new JsonRowReader(columns, built)::read);
+            case CSV -> new CsvRows(input, columns, options, rules, built);
+            case JSON, JSON_LINES ->
+                new JsonLines<>(input, options.charset(), new JsonRowReader(columns, rules, built));
             case PARQUET -> readParquet(buffered(input), UPLOAD, columns);
         };
     }
@@ -82,8 +88,8 @@ public final class RowInput {
                         files.inspectTrustingText(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
                 .rows(columns, memory));
         FileOutline outline = blamingInput(() -> files.outlineOf(location));
-        Map<String, String> units = new TreeMap<>(outline.durationUnits());
-        TimesOfDay.unitsIn(outline).keySet().forEach(field -> units.putIfAbsent(field, TimesOfDay.IN_UPLOAD));
+        rules.checkParquet(columns, outline, Set.of());
+        Map<String, String> units = unitsIn(outline);
         if (!units.isEmpty()) {
             onDurations.accept(units);
         }
@@ -93,6 +99,25 @@ public final class RowInput {
                 return blamingInput(rows::hasNext) ? blamingInput(rows::next) : null;
             }
         };
+    }
+
+    /** By field, the unit of the file's durations, or {@link TimesOfDay#IN_UPLOAD} for its times of day. */
+    public static Map<String, String> unitsIn(FileOutline file) {
+        Map<String, String> units = new TreeMap<>(file.durationUnits());
+        TimesOfDay.unitsIn(file).keySet().forEach(field -> units.putIfAbsent(field, TimesOfDay.IN_UPLOAD));
+        return units;
+    }
+
+    /** The cells of a CSV file's records, its header first, as they stand. An empty one with no quotes is null. */
+    public static List<List<@Nullable String>> cellsOf(InputStream input, Charset charset) {
+        CsvLines lines = new CsvLines(input, charset);
+        List<List<@Nullable String>> cells = new ArrayList<>();
+        lines.forEachRemaining(line -> {
+            if (!line.empty()) {
+                cells.add(line.cells());
+            }
+        });
+        return cells;
     }
 
     /** The location is left out of errors, since it is often that of a scratch copy. */

@@ -18,13 +18,10 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFilesTest {
     private static final List<Column> PARCELS = columns(List.of("id"), "id:long", "postcode:string", "price:double");
+    private static final CsvOptions GUARDED = CsvOptions.ofHeader("text/csv; guarded-text=true");
     private static final SystemScheduler SCHEDULER = new SystemScheduler();
 
     @AfterAll
@@ -91,8 +89,7 @@ class RowFilesTest {
             row[11] = text == null ? null : new byte[0];
             rows.add(row);
         }
-        assertThat(read(type, write(type, columns, rows), columns, CsvOptions.DEFAULT))
-                .containsExactlyElementsOf(rows);
+        assertThat(read(type, write(type, columns, rows), columns, GUARDED)).containsExactlyElementsOf(rows);
     }
 
     @Test
@@ -100,7 +97,7 @@ class RowFilesTest {
         List<Object[]> rows =
                 List.of(new Object[] {-1L, null, -1.5}, new Object[] {2L, "", null}, new Object[] {3L, "=A1", null});
         assertThat(new String(write(MediaType.CSV, PARCELS, rows), UTF_8))
-                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n\"3\",\"'=A1\",\r\n");
+                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n3,'=A1,\r\n");
     }
 
     @ParameterizedTest
@@ -138,46 +135,18 @@ class RowFilesTest {
                 "id,postcode\n1,\"'+44\"\n2,\"'=a,b\"\n",
                 "id;postcode\n\"1\";\"'+44\"\n\"2\";\"'=a,b\"\n"
             })
-    void anotherProgramsApostrophesStay(String csv) {
-        assertThat(read(MediaType.CSV, csv))
+    void anApostropheThatCouldBeTheGuardIsNeverGuessed(String csv) {
+        assertRejected(MediaType.CSV, csv, "line 2", "'postcode'", "--raw-text", "--guarded-text");
+        assertThat(read(MediaType.CSV, csv.getBytes(UTF_8), PARCELS, CsvOptions.ofHeader("text/csv;raw-text=true")))
                 .containsExactly(new Object[] {1L, "'+44", null}, new Object[] {2L, "'=a,b", null});
-        assertThat(read(MediaType.CSV, csv.getBytes(UTF_8), PARCELS, CsvOptions.ofHeader("text/csv;guarded-text=true")))
+        assertThat(read(MediaType.CSV, csv.getBytes(UTF_8), PARCELS, GUARDED))
                 .containsExactly(new Object[] {1L, "+44", null}, new Object[] {2L, "=a,b", null});
     }
 
     @Test
-    void anApostropheThatCouldBeTheGuardIsNeverGuessed() {
-        assertRejected(MediaType.CSV, "id,postcode\n0,x\n\"1\",\"'+44\"\n\"2\",\"x\"\n", "line 4", "--raw-text");
-        for (String end : List.of("\n", "\r\n")) {
-            assertRejected(MediaType.CSV, "id,postcode" + end + "\"1\",\"'+44\"" + end, "line 2", "--raw-text");
-        }
-        byte[] oneColumn = "a\n\"'+44\"\n".getBytes(UTF_8);
-        assertThatThrownBy(() -> read(MediaType.CSV, oneColumn, columns(List.of(), "a:string"), CsvOptions.DEFAULT))
-                .hasMessageContainingAll("line 2", "--raw-text");
-        byte[] needsItsQuotes = "a\n\"'=a,b\"\n".getBytes(UTF_8);
-        assertThatThrownBy(
-                        () -> read(MediaType.CSV, needsItsQuotes, columns(List.of(), "a:string"), CsvOptions.DEFAULT))
-                .hasMessageContainingAll("line 2", "--guarded-text");
-    }
-
-    @Test
-    void ownCsvReadsBackWhicheverOfItsValuesNeedQuotes() {
-        List<Column> columns = columns(List.of(), "name:string", "note:string");
-        List<Object[]> kinds = List.of(
-                new Object[] {"Smith, J", "- left, signed"},
-                new Object[] {null, "'=a,b"},
-                new Object[] {"Lee", "+44"},
-                new Object[] {"Lee", "plain"},
-                new Object[] {"Smith, J", "a,b"});
-        for (Object[] first : kinds) {
-            for (Object[] second : kinds) {
-                byte[] csv = write(MediaType.CSV, columns, List.of(first, second));
-                assertThat(read(MediaType.CSV, csv, columns, CsvOptions.DEFAULT))
-                        .containsExactly(first, second);
-            }
-        }
-        assertThat(new String(write(MediaType.CSV, columns, kinds.subList(0, 1)), UTF_8))
-                .isEqualTo("\"name\",note\r\n\"Smith, J\",\"'- left, signed\"\r\n");
+    void otherApostrophesAndSignsNeedNoOption() {
+        assertThat(read(MediaType.CSV, "id,postcode,price\n1,'s-Hertogenbosch,'-1\n2,+44,\n"))
+                .containsExactly(new Object[] {1L, "'s-Hertogenbosch", -1.0}, new Object[] {2L, "+44", null});
     }
 
     @ParameterizedTest
@@ -209,70 +178,6 @@ class RowFilesTest {
                 .containsExactly(new Object[] {"a", " b"});
         assertThat(read(MediaType.CSV, "%;€\na,b,c;d\n".getBytes(UTF_8), columns, CsvOptions.DEFAULT))
                 .containsExactly(new Object[] {"a,b,c", "d"});
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"id,first name", "first name,id", "größe,名前", "a b,c d", "a,b"})
-    void ownCsvReadsBackUnderAnyTwoNames(String header) {
-        String[] names = header.split(",");
-        List<Column> columns = columns(List.of(), names[0] + ":string", names[1] + ":string");
-        Object[] guarded = {null, "=a,b"};
-        List<Object[]> late = new ArrayList<>(Collections.nCopies(1200, new Object[] {"Lee", "plain"}));
-        late.set(5, new Object[] {null, "a,b"});
-        late.add(guarded);
-        for (List<Object[]> rows : List.of(List.<Object[]>of(guarded), late)) {
-            assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
-                    .containsExactlyElementsOf(rows);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"phone", "\"phone, home\"", "2026,2027", "\"a,b\",\"c;d\""})
-    void aHeaderWithNoPlaceForTheMarkProvesNothing(String header) {
-        List<Column> columns = Stream.of(header.startsWith("\"") ? header.split("\",\"") : header.split(","))
-                .map(name -> name.replace("\"", "") + ":string")
-                .collect(Collectors.collectingAndThen(
-                        Collectors.toList(), names -> columns(List.of(), names.toArray(String[]::new))));
-        String line = String.join(",", Collections.nCopies(columns.size(), "\"'+4420\""));
-        for (String ends : List.of("\r\n \r\n", "\n \r\n", "\r\n \n")) {
-            String[] end = ends.split(" ");
-            byte[] foreign = (header + end[0] + (line + end[1]).repeat(2)).getBytes(UTF_8);
-            assertThatThrownBy(() -> read(MediaType.CSV, foreign, columns, CsvOptions.DEFAULT))
-                    .hasMessageContainingAll("line 2", "--raw-text");
-        }
-        List<String> values = List.of("+4420", "=a,b", "'-1", "a\nb", "plain");
-        for (String first : values) {
-            for (String second : values) {
-                List<Object[]> rows = Stream.of(first, second, first)
-                        .map(value -> Collections.nCopies(columns.size(), value).toArray())
-                        .toList();
-                for (List<Object[]> some : List.of(rows.subList(0, 1), rows)) {
-                    assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, some), columns, CsvOptions.DEFAULT))
-                            .containsExactlyElementsOf(some);
-                }
-            }
-        }
-    }
-
-    @Test
-    void aLaterLineCanShowWhoseApostropheItIs() {
-        List<Column> columns = columns(List.of(), "a:string");
-        List<Object[]> rows = List.of(new Object[] {"=a,b"}, new Object[] {"x"}, new Object[] {"+44"});
-        assertThat(read(MediaType.CSV, write(MediaType.CSV, columns, rows), columns, CsvOptions.DEFAULT))
-                .containsExactlyElementsOf(rows);
-        byte[] foreign = "a\r\n\"'=a,b\"\r\n'+44\r\n".getBytes(UTF_8);
-        assertThatThrownBy(() -> read(MediaType.CSV, foreign, columns, CsvOptions.DEFAULT))
-                .hasMessageContainingAll("line 2", "--raw-text");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"\"id\",2027", "id,\"first name\"", "größe,\"first name\""})
-    void aHeaderThatIsQuotedByARuleIsNotOurs(String header) {
-        String[] names = header.replace("\"", "").split(",");
-        List<Column> columns = columns(List.of(), names[0] + ":string", names[1] + ":string");
-        byte[] csv = (header + "\r\n\"a b\",\"'+44 20\"\r\n").getBytes(UTF_8);
-        assertThat(read(MediaType.CSV, csv, columns, CsvOptions.DEFAULT))
-                .containsExactly(new Object[] {"a b", "'+44 20"});
     }
 
     @Test

@@ -3,9 +3,11 @@ package io.tidemark.iceberg.transfer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.PartitionFolder;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.Binding;
@@ -17,6 +19,8 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import io.tidemark.format.text.InputRules;
+import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
 import java.util.ArrayList;
@@ -64,15 +68,34 @@ final class FolderSource {
                                 outlines.computeIfAbsent(context.parquet().outlineOf(location), same -> same),
                                 PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
-        DurationUnits units = new DurationUnits();
-        files.forEach(file -> units.add(file.location, file.outline.durationUnits()));
+        DurationUnits units = new DurationUnits(schema);
+        files.forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
+        List<Column> guessed = schema.columns().stream()
+                .filter(column -> InputRules.isRisky(column.type(), false))
+                .toList();
+        requireOneKindOfTime(guessed, files);
+        Map<String, String> properties = new HashMap<>(units.added());
+        properties.putAll(PathLevels.passedIn(schema, locations));
+        if (!guessed.isEmpty()) {
+            properties.putAll(InputProperties.guessing(guessed));
+        }
         return new ForeignTable(
                 new Description(schema.columns(), List.of(), Map.of()),
                 0,
                 files.stream()
                         .map(file -> new ForeignTable.File(file.location, bind(schema, file), new RoaringBitmap()))
                         .toList(),
-                units.added());
+                properties);
+    }
+
+    private static void requireOneKindOfTime(List<Column> columns, List<Found> files) {
+        for (Found file : files) {
+            InputRules.otherZone(columns, file.outline).ifPresent(column -> {
+                throw file.path.refuse("its timestamps in '" + column.name() + "' differ in having a zone from those of"
+                        + " other files. Write them alike. If the times with no zone are UTC, create the table first,"
+                        + " with that column as timestamptz, and import into it.");
+            });
+        }
     }
 
     /** A later commit names no folder and goes by the whole path. The same file must not give other values here. */

@@ -6,10 +6,12 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.JsonValues;
 import io.tidemark.node.http.Fields;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,9 @@ final class Conditions {
 
     private Conditions() {}
 
-    static Condition parse(Fields request, List<Column> columns) {
+    static Condition parse(Fields request, List<Column> columns, Supplier<InputRules> rules) {
+        request.value("equals").ifPresent(value -> checkSpelling(value, columns, rules));
+        request.value("in").ifPresent(values -> values.forEach(value -> checkSpelling(value, columns, rules)));
         List<String> kinds =
                 new ArrayList<>(SIMPLE_KINDS.stream().filter(request::mentions).toList());
         if (request.mentions("from") || request.mentions("to")) {
@@ -53,6 +57,15 @@ final class Conditions {
                         request.value("from").map(end -> leading(end, columns)).orElse(null),
                         request.value("to").map(end -> leading(end, columns)).orElse(null));
         };
+    }
+
+    private static void checkSpelling(JsonNode value, List<Column> columns, Supplier<InputRules> rules) {
+        for (int i = 0; i < columns.size(); i++) {
+            JsonNode element = value.isArray() || i > 0 ? value.path(i) : value;
+            if (element.isTextual() && InputRules.isPadded(element.textValue())) {
+                rules.get().checkSpelling(columns.get(i), element.textValue());
+            }
+        }
     }
 
     private static JsonNode present(Fields request, String name) {

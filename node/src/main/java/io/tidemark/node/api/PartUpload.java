@@ -9,6 +9,7 @@ import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.CsvOptions;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
@@ -38,11 +39,19 @@ final class PartUpload implements Allowance {
 
     /** Returns the token. */
     String write(
-            NodeContext node, Spool spool, TableSpec table, Consumer<Map<String, String>> onDurations, PartKind kind) {
+            NodeContext node,
+            Spool spool,
+            TableSpec table,
+            InputRules rules,
+            Consumer<Map<String, String>> onDurations,
+            PartKind kind) {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
-        RowInput input = new RowInput(node.scheduler(), onDurations);
+        // JSON writers leave out their nulls, so a column may be in none of a small part's rows by chance.
+        boolean namesColumns = format == MediaType.CSV || format == MediaType.PARQUET;
+        RowInput input =
+                new RowInput(node.scheduler(), namesColumns ? rules : rules.allowingMissingColumns(), onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()));

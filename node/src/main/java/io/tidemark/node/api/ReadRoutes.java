@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
@@ -105,7 +106,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         }
 
         ReadMemory.reserveSearch(exchange, request);
-        Function<List<Column>, Condition> condition = columns -> Conditions.parse(request, columns);
+        Function<List<Column>, Condition> condition = columns ->
+                Conditions.parse(request, columns, () -> InputProperties.rulesOf(server.table(Paths.table(exchange))));
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");

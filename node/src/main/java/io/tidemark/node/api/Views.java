@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
@@ -52,6 +53,11 @@ record Views(Server server, boolean hasWorkers) {
                 .put(
                         "sequencer",
                         table.leader().url().isEmpty() ? null : table.leader().url());
+        view.putPOJO(
+                "guessed_columns", names(InputProperties.guessed(table.header()).toList()));
+        view.put(
+                "expected_columns",
+                InputProperties.expectedColumns(table.header()).orElse(null));
         if (table.following() instanceof Following following) {
             view.set(
                     "follows", FollowRoutes.view(following, server.source(table).lag()));

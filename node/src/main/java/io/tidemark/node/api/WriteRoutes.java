@@ -8,6 +8,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.DurationUnits;
@@ -82,7 +83,14 @@ record WriteRoutes(
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        return new PartUpload(exchange).write(context, spool, table, units -> holdToUnits(exchange, units), kind);
+        return new PartUpload(exchange)
+                .write(
+                        context,
+                        spool,
+                        table,
+                        InputProperties.rulesOf(state),
+                        units -> holdToUnits(exchange, units),
+                        kind);
     }
 
     private Object durations(Exchange exchange) {

@@ -279,6 +279,28 @@ paths:
             application/json:
               schema: {type: object, required: [id, instant, schema, indexes]}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/input:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: changeInputRules
+      summary: Say what the table's input means where it could mean two things
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                guessed: {type: array, items: {type: string}, description: "All the columns whose types were taken from a file"}
+                declare: {type: array, items: {type: string}, description: "Columns whose types are no guess any more"}
+                missing_columns: {type: string, enum: [refuse, "null"]}
+      responses:
+        "200":
+          description: The table
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/durations:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:
@@ -783,6 +805,8 @@ components:
         bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}
         retained_bytes: {$ref: "#/components/schemas/Long", description: "The size of the data files that only older instants need"}
         unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
+        guessed_columns: {type: array, items: {type: string}, description: "Those whose types were taken from a file, and not declared since"}
+        expected_columns: {type: [integer, "null"], description: "How many of the first columns a file must have. Null if that was never set."}
         unchecked_keys: {type: boolean, description: "Whether rows may share a record key. Iceberg clients are then told of no key."}
         follows:
           type: object

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.RevivedRows;
@@ -16,9 +17,18 @@ import org.pcollections.TreePMap;
 /** Changes a table's properties, and adds any columns in the same step. */
 public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> set, List<String> removed)
         implements Change {
+    /** The levels of folders above its files that a table has no column for, apart by slashes. */
+    public static final String PASSED_LEVELS = "tidemark.passed-levels";
+
     /** Properties that clients neither see nor set. */
-    public static final Set<String> INTERNAL =
-            Set.of(SnapshotIds.DERIVED_FROM, PassedTime.PROPERTY, RevivedRows.PROPERTY, DistinctKeys.PROPERTY);
+    public static final Set<String> INTERNAL = Set.of(
+            SnapshotIds.DERIVED_FROM,
+            PassedTime.PROPERTY,
+            RevivedRows.PROPERTY,
+            DistinctKeys.PROPERTY,
+            InputRules.GUESSED_PROPERTY,
+            InputRules.EXPECTED_PROPERTY,
+            PASSED_LEVELS);
 
     private static final int MAX_PROPERTIES = 1_000;
 

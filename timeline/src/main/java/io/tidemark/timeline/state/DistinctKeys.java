@@ -32,6 +32,8 @@ public final class DistinctKeys {
     private static boolean showInState(TableState state) {
         return state.indexes().values().stream()
                         .anyMatch(index -> index.duplicateKeys() instanceof Long count && count == 0)
-                || state.filesAt(state.instant()).allMatch(DataFile::upserted);
+                || state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
+                        .findAny()
+                        .isEmpty();
     }
 }

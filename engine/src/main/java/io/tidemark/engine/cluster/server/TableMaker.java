@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
@@ -30,7 +31,8 @@ record TableMaker(Host host, HostedTables tables) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
         long now = host.node().scheduler().nowMillis();
-        TableState empty = log.create(withFeatures(header), now).state();
+        TableState empty = log.create(withFeatures(InputProperties.forNewTable(header)), now)
+                .state();
         host.wakeSchedule()
                 .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
         HostedTable table = tables.hosted(header.id());

@@ -1,0 +1,215 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.common.ExitCode;
+import io.tidemark.client.TableWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Input that could mean two things is refused on every route, until someone says which. */
+class UnclearInputTest {
+    private static final String PARQUET = "application/vnd.apache.parquet";
+
+    @TempDir
+    static Path folder;
+
+    private static Site site;
+    private static Shell shell;
+    private static int scratchTables;
+
+    @BeforeAll
+    static void start() throws IOException {
+        site = Site.idle(folder);
+        shell = site.shell;
+    }
+
+    @AfterAll
+    static void stop() {
+        site.close();
+    }
+
+    @Test
+    void aPaddedNumberDoesNotFitAGuessedType() throws Exception {
+        shell.save("ann.csv", "account,month,name\n7,1,Ann\n");
+        shell.save("bob.csv", "account,month,name\n007,01,Bob\n");
+        shell.save("bob.jsonl", "{\"account\": \"+7\", \"month\": 1, \"name\": \"Bob\"}");
+        shell.ok("table create guessed --from ann.csv --key account");
+        shell.ok("write guessed ann.csv");
+        shell.ok("index create guessed account");
+        save("guessed/account=007/a", "month:long name:string", "{\"name\": \"Bob\"}");
+        for (String command : List.of(
+                "write guessed bob.csv",
+                "write guessed bob.jsonl",
+                "delete guessed --key 007",
+                "lookup guessed account 007",
+                "import guessed lake/guessed")) {
+            shell.fails(ExitCode.INVALID, command, "--declare account");
+        }
+        assertThat(upload("guessed", "text/csv", "bob.csv")).contains("007", "--declare account");
+        assertThat(shell.rows("scan guessed")).containsExactly("7,1,Ann");
+
+        shell.ok("table input guessed --declare account");
+        shell.ok("table create declared --from ann.csv account:long --key account");
+        for (String table : List.of("guessed", "declared")) {
+            shell.ok("write " + table + " bob.csv");
+            assertThat(shell.rows("scan " + table)).containsExactly("7,1,Bob");
+        }
+    }
+
+    @Test
+    void aTypeThatFoldersGaveIsAGuessToo() throws IOException {
+        save("branches/branch=7/a", "id:long", "{\"id\": 1}");
+        shell.ok("import branches lake/branches");
+        shell.save("branch.csv", "id,branch\n2,007\n");
+        shell.fails(ExitCode.INVALID, "write branches branch.csv", "--declare branch");
+        shell.ok("table input branches --declare branch");
+        shell.ok("write branches branch.csv");
+    }
+
+    @Test
+    void aFileOfSomeColumnsDoesNotWipeTheOthers() throws Exception {
+        shell.ok("table create parcels id:long postcode:string status:string --key id");
+        shell.ok("write parcels - --format csv", "id,postcode,status\n1,SW1,sent\n");
+        shell.save("some.csv", "id,status\n1,delivered\n");
+        shell.save("some.jsonl", "{\"id\": 1, \"status\": \"delivered\"}");
+        save("some", "id:long postcode:string", "{\"id\": 1, \"postcode\": \"N1\"}");
+        shell.fails(ExitCode.INVALID, "write parcels some.csv", "[postcode]", "--missing-columns null");
+        shell.fails(ExitCode.INVALID, "write parcels some.jsonl", "[postcode]");
+        shell.fails(ExitCode.INVALID, "write parcels lake/some.parquet", "[status]");
+        shell.fails(ExitCode.INVALID, "import parcels lake/some.parquet", "[status]");
+        assertThat(upload("parcels", "text/csv", "some.csv")).contains("[postcode]");
+        assertThat(upload("parcels", PARQUET, "lake/some.parquet")).contains("[status]");
+        assertThat(shell.rows("scan parcels")).containsExactly("1,SW1,sent");
+
+        shell.ok("write parcels some.csv --missing-columns null");
+        assertThat(shell.rows("scan parcels")).containsExactly("1,,delivered");
+        shell.ok("table input parcels --missing-columns null");
+        shell.ok("import parcels lake/some.parquet");
+        assertThat(shell.rows("scan parcels")).containsExactly("1,N1,");
+    }
+
+    @Test
+    void aRunningWriterSurvivesAnAddedColumn() throws Exception {
+        shell.ok("table create growing id:long status:string --key id");
+        TableWriter writer = site.client.table("growing").writer();
+        shell.save("two.csv", "id,status\n1,sent\n");
+        save("two", "id:long status:string", "{\"id\": 2}");
+        shell.ok("write growing two.csv");
+        shell.ok("table add-column growing depot:string");
+        shell.ok("write growing two.csv");
+        shell.ok("import growing lake/two.parquet");
+        assertThat(upload("growing", "text/csv", "two.csv")).contains("\"part\"");
+        writer.write("third", List.<Object[]>of(new Object[] {3L, "lost"})).instantOrThrow();
+        assertThat(shell.rows("scan growing")).containsExactly("1,sent,", "2,,", "3,lost,");
+    }
+
+    @Test
+    void localTimesDoNotMixWithZonedOnesUnlessTheColumnIsDeclared() throws Exception {
+        save("zones/a", "at:timestamp legs:list<struct<at:timestamptz>>", "{\"at\": \"2027-07-01T09:00:00\"}");
+        save("zones/b", "at:timestamptz", "{\"at\": \"2027-07-01T09:00:00+01:00\"}");
+        save("inner", "legs:list<struct<at:timestamp>>", "{\"legs\": [{\"at\": \"2027-07-01T09:00:00\"}]}");
+        shell.fails(ExitCode.INVALID, "import zones lake/zones", "'at'", "zone", "timestamptz");
+        shell.ok("import zones lake/zones/a.parquet");
+        shell.fails(ExitCode.INVALID, "import zones lake/zones", "--declare at");
+        shell.fails(ExitCode.INVALID, "write zones lake/inner.parquet", "--declare legs");
+        assertThat(upload("zones", PARQUET, "lake/zones/b.parquet")).contains("--declare at");
+
+        shell.ok("table create utc at:timestamptz legs:list<struct<at:timestamptz>>");
+        shell.ok("import utc lake/zones");
+        assertThat(shell.rows("scan utc --columns at")).containsExactly("2027-07-01T08:00:00Z", "2027-07-01T09:00:00Z");
+    }
+
+    @Test
+    void durationsKeepToOneUnitAfterAPlainNumberOrATimeOfDay() throws IOException {
+        copy("durations-ms.parquet");
+        copy("durations-ns.parquet");
+        copy("took-time-of-day.parquet");
+        shell.ok("table create plain id:long took:long");
+        shell.ok("write plain - --format csv", "id,took\n0,0\n");
+        shell.ok("import plain lake/durations-ms.parquet");
+        shell.fails(ExitCode.INVALID, "import plain lake/durations-ns.parquet", "nanoseconds", "milliseconds");
+        shell.fails(ExitCode.INVALID, "write plain lake/took-time-of-day.parquet", "times of day", "milliseconds");
+        shell.ok("import times lake/took-time-of-day.parquet");
+        shell.fails(ExitCode.INVALID, "import times lake/durations-ns.parquet", "nanoseconds", "microseconds");
+    }
+
+    @Test
+    void aNewLevelOfFoldersIsRefusedAlsoAfterACompaction() throws IOException {
+        save("site=1/levels/env=prod/day=1/a", "id:long", "{\"id\": 1}");
+        save("site=1/levels/env=prod/day=2/a", "id:long", "{\"id\": 2}");
+        shell.ok("import levels lake/site=1/levels/env=prod");
+        shell.ok("compact levels");
+        shell.ok("clean levels --retain 0s");
+        for (String levels :
+                List.of("day=3/depot=LHR", "depot=LHR/day=3", "day=__HIVE_DEFAULT_PARTITION__/depot=LHR")) {
+            Path file = save("site=1/levels/env=prod/" + levels + "/a", "id:long", "{\"id\": 3}");
+            shell.fails(ExitCode.INVALID, "import levels " + file, "unknown column 'depot'");
+        }
+        shell.ok("import levels " + save("site=2/levels/env=prod/day=4/a", "id:long", "{\"id\": 4}"));
+    }
+
+    @Test
+    void aFileThatTrinoWroteAwayFromItsMetadataIsNotImported() throws IOException {
+        save("trino/20270108_120000_00042_ab3de-0f8fad5b-d9cb-469f-a165-70867728950e", "id:long", "{\"id\": 1}");
+        shell.fails(ExitCode.INVALID, "import trino lake/trino", "write.data.path");
+    }
+
+    @Test
+    void valuesToLookUpAreReadFromCsvAsPeopleSaveIt() throws IOException {
+        shell.ok("table create stops town:string seq:long");
+        shell.ok("write stops - --format csv", "town,seq\nLeeds,1\nLeeds,2\n+44,1\n");
+        shell.ok("index create stops town,seq --name both");
+        for (String csv :
+                List.of("town;seq\nLeeds;1\n", "Seq\tnote\tTown\r\n1\tx\tLeeds\r\n", "town, seq\nLeeds, 1\n")) {
+            shell.save("values.csv", csv);
+            assertThat(shell.rows("lookup stops both --values-from values.csv")).containsExactly("Leeds,1");
+        }
+        shell.save("values.csv", "Leeds;1\n");
+        shell.fails(ExitCode.INVALID, "lookup stops both --values-from values.csv", "town,seq");
+        shell.ok("scan stops -o values.csv");
+        shell.fails(ExitCode.INVALID, "lookup stops both --values-from values.csv", "--guarded-text");
+        assertThat(shell.rows("lookup stops both --values-from values.csv --guarded-text"))
+                .hasSize(3);
+    }
+
+    private static Path save(String name, String columns, String rows) throws IOException {
+        String table = "scratch" + scratchTables++;
+        Path file = site.lake.resolve(name + ".parquet");
+        Files.createDirectories(file.getParent());
+        shell.ok("table create " + table + " " + columns);
+        shell.ok("write " + table + " - --format jsonl", rows);
+        shell.ok("scan " + table + " -o " + file);
+        return file;
+    }
+
+    private static void copy(String resource) throws IOException {
+        try (InputStream bytes = Objects.requireNonNull(UnclearInputTest.class.getResourceAsStream(resource))) {
+            Files.copy(bytes, site.lake.resolve(resource));
+        }
+    }
+
+    private static String upload(String table, String type, String file) throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                            HttpRequest.newBuilder(URI.create(site.url() + "/v1/tables/" + table + "/parts"))
+                                    .header("Content-Type", type)
+                                    .POST(HttpRequest.BodyPublishers.ofFile(folder.resolve(file)))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofString())
+                    .body();
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package io.tidemark.format.text;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.parquet.FileOutline;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.footer.Meaning;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * What a table asks of its input beyond the columns' types, where a file could mean two things.
+ *
+ * @param guessed the columns whose type was taken from a file. Nobody has said that 007 is 7 in them, or that a local time is UTC.
+ * @param expectedColumns how many of the first columns a file must have, or 0. Later ones were added under running writers.
+ */
+public record InputRules(String table, Set<String> guessed, int expectedColumns) {
+    public static final InputRules NONE = new InputRules("", Set.of(), 0);
+
+    public static final String GUESSED_PROPERTY = "tidemark.guessed-columns";
+    public static final String EXPECTED_PROPERTY = "tidemark.expected-columns";
+
+    private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
+    /** Such numbers are padded only so that they sort, as in {@code month=01} or {@code event_hour=07}. */
+    private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
+            + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
+            + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
+
+    public static boolean isPadded(String text) {
+        return PADDED.matcher(text).matches();
+    }
+
+    public static boolean namesPartOfATime(String column) {
+        return PART_OF_A_TIME.matcher(column).matches();
+    }
+
+    /** Whether a wrong guess of this type could change a later file's values. Parquet tells numbers from text by itself. */
+    public static boolean isRisky(Type type, boolean fromText) {
+        return isTime(type)
+                || (fromText && isNumber(type))
+                || (type.nested() && Types.children(type).stream().anyMatch(child -> isRisky(child.type(), false)));
+    }
+
+    public InputRules allowingMissingColumns() {
+        return new InputRules(table, guessed, 0);
+    }
+
+    /** Throws {@code invalid} if the column's number would not keep what may be a part of this text. */
+    public void checkSpelling(Column column, String text) {
+        if (guessed.contains(column.name())
+                && isNumber(column.type())
+                && isPadded(text)
+                && !namesPartOfATime(column.name())) {
+            throw ErrorCode.INVALID.error("'" + Values.abbreviate(text) + "' would lose its leading " + text.charAt(0)
+                    + ", and the type " + Types.name(column.type()) + " of '" + column.name()
+                    + "' was only guessed from a file. If it is a number, " + declaring(column)
+                    + ". Otherwise create the table with the column as string.");
+        }
+    }
+
+    /** @param given takes a column's position */
+    public void requireColumns(List<Column> columns, IntPredicate given) {
+        if (expectedColumns == 0) {
+            return;
+        }
+        int throughLastGiven =
+                IntStream.range(0, columns.size()).filter(given).max().orElse(0);
+        List<String> missing = IntStream.range(0, Math.min(columns.size(), Math.max(expectedColumns, throughLastGiven)))
+                .filter(given.negate())
+                .mapToObj(i -> columns.get(i).name())
+                .toList();
+        if (!missing.isEmpty()) {
+            throw ErrorCode.INVALID.error("It lacks the columns " + missing + ". A row replaces the whole older row of"
+                    + " its key, so their values would be lost. Add them to the file. To make them null, give `tidemark"
+                    + " write` --missing-columns null, or run `tidemark table input " + table
+                    + " --missing-columns null` once for all writers.");
+        }
+    }
+
+    /** @param inPath the ids of the columns that the file's path gives */
+    public void checkParquet(List<Column> columns, FileOutline file, Set<Integer> inPath) {
+        requireColumns(
+                columns,
+                i -> inPath.contains(columns.get(i).id())
+                        || file.holds(columns.get(i).name()));
+        otherZone(
+                        columns.stream()
+                                .filter(column -> guessed.contains(column.name()))
+                                .toList(),
+                        file)
+                .ifPresent(column -> {
+                    throw ErrorCode.INVALID.error("Its timestamps in '" + column.name()
+                            + "' differ in having a zone from"
+                            + " those of the file that gave the column its type, " + Types.name(column.type())
+                            + ". Write them alike. If the times with no zone are UTC, " + declaring(column) + ".");
+                });
+    }
+
+    /** A column whose timestamps have a zone in the table and none in the file, or the other way round. */
+    public static Optional<Column> otherZone(List<Column> columns, FileOutline file) {
+        return columns.stream()
+                .filter(column -> differsInZone(column, file.fields())
+                        && file.mayHoldValuesOf(column.name().toLowerCase(Locale.ROOT)))
+                .findFirst();
+    }
+
+    private static boolean differsInZone(Column column, List<FileField> fields) {
+        return fields.stream()
+                .anyMatch(field -> field.name().equalsIgnoreCase(column.name()) && differsInZone(column.type(), field));
+    }
+
+    private static boolean differsInZone(Type type, FileField field) {
+        if (!type.nested()) {
+            Meaning stored = field.firstLeaf().meaning();
+            return isTime(type) && isTime(stored.type()) && stored.type() != type;
+        }
+        List<Column> inner = Types.children(type);
+        if (type instanceof Type.Struct) {
+            return inner.stream().anyMatch(child -> differsInZone(child, field.children()));
+        }
+        return IntStream.range(0, Math.min(inner.size(), field.children().size()))
+                .anyMatch(
+                        i -> differsInZone(inner.get(i).type(), field.children().get(i)));
+    }
+
+    private String declaring(Column column) {
+        return "say so once with `tidemark table input " + table + " --declare " + column.name() + "`";
+    }
+
+    private static boolean isTime(Type type) {
+        return type == Type.Primitive.TIMESTAMP || type == Type.Primitive.TIMESTAMPTZ;
+    }
+
+    private static boolean isNumber(Type type) {
+        return type == Type.Primitive.LONG || type == Type.Primitive.DOUBLE || type instanceof Type.Decimal;
+    }
+}

@@ -1,0 +1,50 @@
+# Input that could mean two things
+
+Six reports had one shape: a value was read in a way that nobody had asked for, and the command succeeded.
+
+| Input | What happened |
+| --- | --- |
+| `007` after `table create --from` had seen `7` | It replaced the row of 7. |
+| Our CSV, saved again by pandas | `'+4420` became a second key beside `+4420`. |
+| 09:00 with a zone in one file and none in another | Two values an hour apart, and a type that depended on the files' order. |
+| Seconds and nanoseconds after one plain number, or beside a time of day | One second was 1 and 1,000,000,000. |
+| A new level `depot=LHR` after a compaction | Its value was dropped. |
+| A file of `id,status` | It wiped the postcode. |
+
+The last three each had a guard that looked for evidence in the table's files, and passed when it found none. Evidence gets compacted away. The table now remembers: its guessed columns, the columns that it began with, its units and the levels that it passes over.
+`InputRules` holds the checks, and the command, uploads, commits of files and lookups all call it.
+
+## The apostrophe
+
+Three fixes in a row hid a flag in the bytes: spare quotes on a line, one quoted name in the header, one lone line feed. Any program that saves the file again removes the flag and keeps the apostrophe, so the scheme failed where it mattered.
+
+| Option | Trouble |
+| --- | --- |
+| No guard by default | A postcode of `=HYPERLINK(...)` runs in a spreadsheet. |
+| Always remove it when reading | Another program's `'+4420` and `+4420` become one key. |
+| A visible mark, such as a first line of comment | Every reader of our CSV would have to skip it, and pandas drops it too. |
+| **Guard by default, and never guess when reading** | Chosen. It removed about 300 lines. |
+
+The price is real: a scan that has such text needs `--guarded-text` to be written back, which 0.4.0 mostly did not. Output no longer holds back its first 1,000 lines.
+
+## Guessed types
+
+Making every guessed key a `string` would have been shortest, but then the same rows as Parquet or JSON no longer fit. Refusing `007` in every `long` would refuse the padded ids of a table whose owner declared a number. So the command tells the table which types it guessed.
+Tables that 0.4.0 made with `--from` have no such note and count as declared. `POST T/input` with `guessed` marks them.
+
+The way out is a setting of the table and not an option of each request. That needs no change to a running writer, and no new argument on each of five routes.
+
+## Missing columns
+
+Keeping the older values would need a read for each row, and writers never read. I also weighed refusing only when an existing row would lose a value. On a table with no key index that is a scan for each upload, so it needs a limit, and a writer would begin to fail on the day that the table passed it.
+The rule is therefore about the file: it must have the columns that the table began with, and any added ones up to its last. Four of our own tests wrote a few columns out of convenience, so some users' scripts will meet this too.
+
+JSON Lines over HTTP is left as it was. Its writers omit nulls, so a column is absent from a small batch by chance, and the refusal would come at random. A partial row sent that way still wipes the others.
+For a table of 0.4.0 nothing says which columns were added, so only the command refuses there, and only a gap before the file's last column.
+
+## Units
+
+We had recorded no unit beside plain numbers, for fear of shutting out the files that match them. That let every later unit in. The first unit that is offered is now recorded, and a wrong one gives a refusal, which loses nothing.
+A time of day is stored as microseconds since midnight, so it counts as a duration of that unit. It needs no kind of its own.
+
+**Tests.** `UnclearInputTest` and `RowFilesTest`.

@@ -1,0 +1,60 @@
+package io.tidemark.node.api;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.format.schema.Column;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Lane;
+import io.tidemark.node.http.Route;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.TableHeader;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Lets a table's owner say what its input means. */
+record InputRoutes(Server server) {
+    List<Route> routes() {
+        return List.of(Route.json("POST", Paths.TABLE + "/input", Lane.CONTROL, this::change));
+    }
+
+    private Object change(Exchange exchange) {
+        Fields request = exchange.fields("guessed", "declare", "missing_columns");
+        Target target = Target.of(server, exchange);
+        Following.refuseWrite(target.table());
+        TableHeader table = target.table().header();
+        Map<String, String> changes = new TreeMap<>();
+        if (request.value("guessed").isPresent() && request.value("declare").isPresent()) {
+            throw ErrorCode.INVALID.error("Invalid request: give either 'guessed' or 'declare'");
+        }
+        columns(request, "guessed", table).map(InputProperties::guessing).ifPresent(changes::putAll);
+        columns(request, "declare", table)
+                .ifPresent(declared -> changes.putAll(InputProperties.declaring(table, declared)));
+        if (request.value("missing_columns").isPresent()) {
+            changes.putAll(InputProperties.expecting(table, areRefused(request.text("missing_columns"))));
+        }
+        if (!changes.isEmpty()) {
+            target.execute(new AlterTable(new TableAltered(null, changes, List.of())));
+        }
+        return Views.of(server).table(server.table(Paths.table(exchange)));
+    }
+
+    private static Optional<List<Column>> columns(Fields request, String field, TableHeader table) {
+        return request.optionalTexts(field)
+                .map(names -> names.stream().map(table.schema()::column).toList());
+    }
+
+    private static boolean areRefused(String missingColumns) {
+        return switch (missingColumns) {
+            case "refuse" -> true;
+            case "null" -> false;
+            default ->
+                throw ErrorCode.INVALID.error("Invalid missing_columns '" + missingColumns + "': use refuse or null");
+        };
+    }
+}
