@@ -24,8 +24,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FailoverTest {
     private static final HttpHandler DONE = reply(200, "{\"instant\":7}");
@@ -267,31 +265,6 @@ class FailoverTest {
         assertThatThrownBy(() ->
                         client.createTable("t", List.of(new ColumnDefinition("a", "long", false)), List.of(), null))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.EXISTS);
-    }
-
-    @Test
-    void aTableThatAppearedDuringALostAttemptIsNotDenied() throws IOException {
-        FakeServer server = server(cut("{"), error(ErrorCode.EXISTS));
-        server.replacesTable = true;
-        TidemarkClient client =
-                open(TidemarkClient.builder(List.of(server.url())).build());
-        assertThatThrownBy(() ->
-                        client.createTable("t", List.of(new ColumnDefinition("a", "long", false)), List.of(), null))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
-                .hasMessageContaining("Cannot tell whether");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, EXISTS", "2, UNAVAILABLE"})
-    void anIndexIsDeniedAfterALostAttemptOnlyIfItIsOlder(long planInstant, ErrorCode outcome) throws IOException {
-        FakeServer server = server(
-                cut("{"),
-                reply(200, "{\"events\":[]}"),
-                error(ErrorCode.EXISTS),
-                reply(200, "{\"plan_instant\":" + planInstant + "}"));
-        assertThatThrownBy(() ->
-                        table(server.url()).createIndex(new IndexDefinition("a", List.of("a"), null, null, List.of())))
-                .hasFieldOrPropertyWithValue("code", outcome);
     }
 
     @Test

@@ -53,10 +53,13 @@ public final class IndexTasks {
             RangeMerge range,
             List<String> keepers,
             List<InlineBytes> enclosures) {
-        return range.inputs().isEmpty()
+        return merge(job, group, new MergeRange(index.layout(), range, keepers, enclosures, job.output()));
+    }
+
+    public static CompletableFuture<List<Shard>> merge(Job job, TaskGroup group, MergeRange task) {
+        return task.range().inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : job.run(new MergeRange(index.layout(), range, keepers, enclosures, job.output()), group)
-                        .thenApply(Shards::list);
+                : job.run(task, group).thenApply(Shards::list);
     }
 
     public static long coveredRows(List<Run> runs) {

@@ -1,27 +1,45 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.RangeMerge;
+import io.tidemark.format.run.RowMask;
 import io.tidemark.format.run.RunMerger;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.ErasedEntries;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges one key range of several runs.
  *
  * @param keepers for each input, the URL of a worker that may have it in memory, or the empty string; or none at all
+ * @param leftOut a stored {@link RowMask}
  */
 public record MergeRange(
-        Layout layout, RangeMerge range, List<String> keepers, List<InlineBytes> enclosures, Output output)
+        Layout layout,
+        RangeMerge range,
+        List<String> keepers,
+        List<InlineBytes> enclosures,
+        Output output,
+        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Slice leftOut)
         implements WritingTask<Shards> {
+    private record MaskKey(Slice origin) implements CacheKey {}
+
+    public MergeRange(
+            Layout layout, RangeMerge range, List<String> keepers, List<InlineBytes> enclosures, Output output) {
+        this(layout, range, keepers, enclosures, output, null);
+    }
+
     @Override
     public Shards run(NodeContext node) {
         Map<String, String> byLocation = new HashMap<>();
@@ -43,7 +61,14 @@ public record MergeRange(
 
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {
         RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache());
-        return new Shards(merger.merge(layout, range, output.names(node, "run")));
+        RowMask mask = leftOut instanceof Slice stored
+                ? node.cache()
+                        .get(
+                                new MaskKey(stored),
+                                () -> RowMask.decode(node.store().read(stored), stored.location()),
+                                RowMask::memoryBytes)
+                : null;
+        return new Shards(merger.merge(layout, range, mask, output.names(node, "run")));
     }
 
     @Override

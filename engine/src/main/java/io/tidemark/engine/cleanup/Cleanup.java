@@ -13,7 +13,6 @@ import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
@@ -84,7 +83,7 @@ public final class Cleanup {
     /** The steps of {@link #mark} that erasure cannot do without, for a term that may end before its first round. */
     public Doomed markOverdue() {
         TableState first = term.state();
-        if (first.indexes().values().stream().anyMatch(index -> hasOverdueRun(first, index))) {
+        if (first.indexes().values().stream().anyMatch(index -> RunUpkeep.isOverdue(term, first, index))) {
             indexes.purgeRuns(Effort.BACKGROUND);
         }
         new HeldKeys(term).move(Effort.BACKGROUND);
@@ -95,13 +94,6 @@ public final class Cleanup {
                 state.instant(),
                 Stream.concat(incoming.stream().filter(garbageOf(state)), scratch.stream())
                         .toList());
-    }
-
-    private boolean hasOverdueRun(TableState state, Index index) {
-        return index.coverage().runs().values().stream()
-                .anyMatch(stored -> stored.run().retaining(state::retains).coveredRowCount()
-                                < stored.run().rows()
-                        && Effort.BACKGROUND.mustErase(term, RunUpkeep.erasureBegins(state, index.id(), stored)));
     }
 
     private static Predicate<String> garbageOf(TableState state) {

@@ -3,6 +3,7 @@ package io.tidemark.engine.index;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -10,6 +11,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.RangeMerge;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.change.MergeAbandoned;
 import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.state.Coverage;
@@ -24,10 +26,20 @@ record LargeMerge(Term term, IndexSpec index, long id) {
             Coverage coverage = job.snapshot().index(index.id()).coverage();
             if (coverage.merges().get(id) instanceof Merge merge) {
                 List<RangeMerge> ranges = MergePlan.ranges(merge.runsIn(coverage), merge.cuts());
+                Slice mask = merge.erasing().isEmpty() ? null : EntryErasure.storeMask(term, job, merge, coverage);
                 TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
                 job.awaitAll(IntStream.range(0, ranges.size())
                         .filter(range -> !merge.ranges().containsKey(range))
-                        .mapToObj(range -> IndexTasks.merge(job, tasks, index, ranges.get(range), List.of(), List.of())
+                        .mapToObj(range -> IndexTasks.merge(
+                                        job,
+                                        tasks,
+                                        new MergeRange(
+                                                index.layout(),
+                                                ranges.get(range),
+                                                List.of(),
+                                                List.of(),
+                                                job.output(),
+                                                mask))
                                 .thenCompose(shards -> job.record(new MergeAdvanced(index.id(), id, range, shards))))
                         .toList());
             }

@@ -6,6 +6,7 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
@@ -24,7 +25,10 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +42,11 @@ final class RunRepair {
     private static final int PARALLEL_LOOKS = 16;
     private static final Duration PAUSE_AFTER_UNREADABLE_FILE = Duration.ofSeconds(10);
 
-    private record Placed(ParquetSource source, long start) {}
+    private record Placed(DataFile file, long start) {
+        ParquetSource source() {
+            return file.source();
+        }
+    }
 
     private final Term term;
     private final long indexId;
@@ -119,7 +127,7 @@ final class RunRepair {
         List<Placed> files = new ArrayList<>();
         for (int i = 0; i < starts.length; i++) {
             if (state.file(run.fileIds()[i]) instanceof DataFile file && state.retains(file.id())) {
-                files.add(new Placed(file.source(), starts[i]));
+                files.add(new Placed(file, starts[i]));
             }
         }
         return files;
@@ -134,17 +142,27 @@ final class RunRepair {
         return job
                 .awaitAll(
                         Groups.packed(files, file -> Math.max(file.source().rows() / taskRows, 1 / taskFiles)).stream()
-                                .map(group -> new IndexGaps(
-                                        index,
-                                        patch.gaps(),
-                                        group.stream().map(Placed::source).toList(),
-                                        group.stream().mapToLong(Placed::start).toArray(),
-                                        job.output()))
+                                .map(group -> taskFor(job, index, patch, group))
                                 .map(task -> job.run(task, tasks))
                                 .toList())
                 .stream()
                 .flatMap(written -> written.list().stream())
                 .toList();
+    }
+
+    private static IndexGaps taskFor(Job job, IndexSpec index, RunPatch patch, List<Placed> group) {
+        Map<Long, Long> starts =
+                group.stream().collect(Collectors.toMap(placed -> placed.file().id(), Placed::start));
+        return new IndexGaps(
+                index,
+                patch.gaps(),
+                group.stream().map(Placed::source).toList(),
+                group.stream().mapToLong(Placed::start).toArray(),
+                job.output(),
+                ErasedRows.of(
+                        job.snapshot().index(index.id()).coverage(),
+                        group.stream().map(Placed::file).toList(),
+                        file -> Objects.requireNonNull(starts.get(file.id()))));
     }
 
     private static List<List<Shard>> merge(Job job, IndexSpec index, List<RangeMerge> ranges) {

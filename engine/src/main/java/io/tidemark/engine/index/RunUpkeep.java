@@ -17,6 +17,7 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.change.MergeBegun;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.state.Coverage;
+import io.tidemark.timeline.state.ErasedEntries;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.StoredRun;
@@ -25,17 +26,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Merges one index's runs, and rewrites those that hold entries of expired files. */
+/** Merges one index's runs, and rewrites those that hold entries of expired files or of erased rows. */
 public final class RunUpkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(RunUpkeep.class);
     /** A task keeps its enclosures in this server's memory for as long as it waits. */
     private static final int LONGEST_QUEUE_FOR_ENCLOSURES = 8;
     /** A larger one records its ranges, so that a takeover does not make it start again. */
@@ -44,6 +48,8 @@ public final class RunUpkeep {
     /** Each becomes a shard, which the table's state lists. */
     private static final int MOST_RANGES = 4096;
 
+    private static final int LOOKS_PER_PERIOD = 16;
+
     private final Term term;
     private final IndexSpec index;
     private final KeptEntries entries;
@@ -51,6 +57,8 @@ public final class RunUpkeep {
 
     /** The runs below this id have been considered for merging. */
     private volatile long consideredRuns = -1;
+    /** By run id, when its dead rows were last found to be all within the retention. */
+    private final Map<Long, Long> lookedAtNanos = new ConcurrentHashMap<>();
 
     RunUpkeep(Term term, IndexSpec index, KeptEntries entries) {
         this.term = term;
@@ -85,7 +93,7 @@ public final class RunUpkeep {
             if (claim(group)) {
                 term.scheduler()
                         .start(() -> term.lifetime()
-                                .attempt("Merging runs", () -> mergeClaimed(group, Term.PATIENCE, true)));
+                                .attempt("Merging runs", () -> mergeClaimed(group, Map.of(), Term.PATIENCE, true)));
             }
         }
     }
@@ -96,7 +104,7 @@ public final class RunUpkeep {
      */
     void purge(Effort effort) {
         TableState state = term.state();
-        Predicate<StoredRun> due = stored -> worthPurging(state, stored, effort);
+
         if (effort != Effort.BACKGROUND) {
             // A merge in flight may have begun before the files expired.
             List<Long> busy = List.copyOf(merging);
@@ -106,20 +114,78 @@ public final class RunUpkeep {
             term.awaitCondition(() -> busy.stream().noneMatch(merging::contains)
                     && recorded.stream().noneMatch(term.state()::pinned));
         }
-        term.scheduler().map(idleRuns(term.state()).stream().filter(due).toList(), 8, stored -> {
-            if (claim(List.of(stored))) {
-                rewriteClaimed(stored, effort);
-            } else if (effort != Effort.BACKGROUND) {
-                term.awaitCondition(() -> !merging.contains(stored.id()));
-            }
-            return stored;
-        });
+        List<Boolean> erased;
+        do {
+            TableState now = term.state();
+            List<StoredRun> due = idleRuns(now).stream()
+                    .filter(stored -> worthPurging(state, stored, effort)
+                            || erasureOf(now, stored, effort).isDue())
+                    .toList();
+            erased = term.scheduler()
+                    .map(due, 8, stored -> rewrite(now, stored, worthPurging(state, stored, effort), effort));
+        } while (effort == Effort.PURGE && erased.contains(true));
+    }
+
+    /** Returns whether it erased the entries of some rows, of which there may be more. */
+    private boolean rewrite(TableState state, StoredRun stored, boolean hasExpired, Effort effort) {
+        Map<Long, ErasedEntries> erasing = toErase(state, stored, effort);
+        if (!hasExpired && erasing.isEmpty()) {
+            return false;
+        }
+        if (claim(List.of(stored))) {
+            rewriteClaimed(stored, erasing, effort);
+        } else if (effort != Effort.BACKGROUND) {
+            term.awaitCondition(() -> !merging.contains(stored.id()));
+        }
+        return !erasing.isEmpty()
+                && !(term.state().indexes().get(index.id()) instanceof Index current
+                        && current.coverage().runs().containsKey(stored.id()));
+    }
+
+    /** Only the vectors tell whether a dead row has left the retention, so the background does not read them in each round. */
+    private Map<Long, ErasedEntries> toErase(TableState state, StoredRun stored, Effort effort) {
+        Duration pause =
+                Duration.ofSeconds(state.header().retention().eraseSeconds()).dividedBy(LOOKS_PER_PERIOD);
+        lookedAtNanos.values().removeIf(nanos -> term.scheduler().since(nanos).compareTo(pause) >= 0);
+        EntryErasure erasure = erasureOf(state, stored, effort);
+        if (!erasure.isDue() || (effort == Effort.BACKGROUND && lookedAtNanos.containsKey(stored.id()))) {
+            return Map.of();
+        }
+        Map<Long, ErasedEntries> chosen = Map.of();
+        try {
+            chosen = erasure.choose();
+        } catch (DamagedObjectException damage) {
+            LOG.warn(
+                    "Index entries of table {} wait for a later round of erasure. {}",
+                    state.name(),
+                    damage.getMessage());
+        }
+        if (chosen.isEmpty()) {
+            lookedAtNanos.put(stored.id(), term.scheduler().nanoTime());
+        }
+        return chosen;
+    }
+
+    private EntryErasure erasureOf(TableState state, StoredRun stored, Effort effort) {
+        return new EntryErasure(term, state, state.index(index.id()), stored.run(), effort);
+    }
+
+    /** Whether a run of the index must be rewritten now, for the period of erasure to hold. */
+    public static boolean isOverdue(Term term, TableState state, Index index) {
+        return index.coverage().runs().values().stream()
+                .anyMatch(stored -> (deadRows(state, stored.run()) > 0
+                                && Effort.BACKGROUND.mustErase(term, erasureBegins(state, index.id(), stored)))
+                        || new EntryErasure(term, state, index, stored.run(), Effort.BACKGROUND).isDue());
     }
 
     /** A run that has left its index meanwhile, or whose index is gone, needs no rewrite. */
-    private void rewriteClaimed(StoredRun stored, Effort effort) {
+    private void rewriteClaimed(StoredRun stored, Map<Long, ErasedEntries> erasing, Effort effort) {
         try {
-            mergeClaimed(List.of(stored), effort.patience(), effort != Effort.BACKGROUND);
+            mergeClaimed(
+                    List.of(stored),
+                    erasing,
+                    effort.patience(),
+                    effort != Effort.BACKGROUND || !isLarge(stored.run().rows()));
         } catch (TidemarkException e) {
             Index current = term.confirmedState().indexes().get(index.id());
             if (current != null && current.coverage().runs().containsKey(stored.id())) {
@@ -196,7 +262,9 @@ public final class RunUpkeep {
         return Collections.disjoint(merging, ids) && merging.addAll(ids);
     }
 
-    private void mergeClaimed(List<StoredRun> group, Duration patience, boolean finishIfLarge) {
+    /** A merge that erases is recorded whatever its size, so that a repair of a vector can end it. */
+    private void mergeClaimed(
+            List<StoredRun> group, Map<Long, ErasedEntries> erasing, Duration patience, boolean finishIfLarge) {
         List<Long> ids = group.stream().map(StoredRun::id).toList();
         try {
             // Another sequencer may have begun it under other settings.
@@ -206,12 +274,14 @@ public final class RunUpkeep {
             LongConsumer finish = finishIfLarge ? id -> new LargeMerge(term, index, id).finish() : _ -> {};
             if (!begun.isEmpty()) {
                 finish.accept(begun.getFirst());
-            } else if (!isLarge(
-                    group.stream().mapToLong(stored -> stored.run().rows()).sum())) {
+            } else if (erasing.isEmpty()
+                    && !isLarge(group.stream()
+                            .mapToLong(stored -> stored.run().rows())
+                            .sum())) {
                 mergeSmall(group, ids, patience);
             } else if (term.state().indexes().get(index.id()) instanceof Index current
                     && current.coverage().runs().keySet().containsAll(ids)) {
-                finish.accept(begin(group, ids));
+                finish.accept(begin(group, ids, erasing));
             }
         } catch (DamagedObjectException damage) {
             IndexTasks.reportDamage(term, index.id(), damage.location());
@@ -226,8 +296,9 @@ public final class RunUpkeep {
         return rows > TASKS_OF_A_SMALL_MERGE * term.settings().taskRows();
     }
 
-    private long begin(List<StoredRun> group, List<Long> ids) {
-        return term.record(new MergeBegun(index.id(), ids, cuts(retained(group, term.state()))))
+    private long begin(List<StoredRun> group, List<Long> ids, Map<Long, ErasedEntries> erasing) {
+        return term.record(new MergeBegun(
+                        index.id(), ids, cuts(retained(group, term.state())), erasing.isEmpty() ? null : erasing))
                 .instant();
     }
 

@@ -1,6 +1,8 @@
 package io.tidemark.engine.verify;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
@@ -11,18 +13,28 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.ErasedEntries;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Fingerprints the entries that some files should have, and counts their live rows.
  *
  * @param log the files are settled through its instant, which is the one that is verified
+ * @param erased by file id
  */
-record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files, LoggedDeletes log)
+record FileSurvey(
+        IndexSpec index,
+        List<Column> keyColumns,
+        List<DataFile> files,
+        LoggedDeletes log,
+        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedRows> erased)
         implements Survey<FileSurvey.Found> {
     /** Reading a file's keys mostly waits for the store. */
     private static final int PARALLEL_FILES = 4;
@@ -61,9 +73,14 @@ record FileSurvey(IndexSpec index, List<Column> keyColumns, List<DataFile> files
         if (!index.covering() && index.terms().equals(IndexTerms.of(keyColumns))) {
             Arrays.stream(check.inDoubt()).forEach(doubted::set);
         }
+        RoaringBitmap gone = erased != null && erased.get(check.file().id()) instanceof ErasedRows rows
+                ? rows.positions(readers)
+                : new RoaringBitmap();
         Fingerprints ofFile = Fingerprints.of(1);
         readers.afresh().forEachEntry(check.file(), index, (position, bytes, start, end) -> {
-            ofFile.add(0, 1, Fingerprints.of(KeyHash.of(bytes, start, end), position));
+            if (!gone.contains(position)) {
+                ofFile.add(0, 1, Fingerprints.of(KeyHash.of(bytes, start, end), position));
+            }
             if (doubted.get(position)) {
                 check.decide(position, KeyDigest.of(bytes, start, end));
             }

@@ -2,6 +2,7 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.TableView;
@@ -85,7 +86,8 @@ public final class Verifier {
                         index.spec(),
                         view.state().schema().keyColumns(),
                         group,
-                        LoggedDeletes.of(view.state().tail().log(), group).upTo(view.instant())),
+                        LoggedDeletes.of(view.state().tail().log(), group).upTo(view.instant()),
+                        ErasedRows.of(index.coverage(), group, DataFile::id)),
                 survey -> survey.take(view.readers(), own, 1),
                 (group, found) -> {
                     inData.addAll(found.fingerprints(), placeOf(group.getFirst().id()));

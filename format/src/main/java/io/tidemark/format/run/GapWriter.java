@@ -24,13 +24,16 @@ public final class GapWriter {
     private final Scheduler scheduler;
     private final IndexSpec index;
     private final List<RunPatch.Gap> gaps;
+    private final RowMask leftOut;
     private final long[] fromHashes;
     private final long[] toHashes;
     private final List<Cut> buffer = new ArrayList<>();
     private long bufferedBytes;
     private long ordinal;
 
-    public GapWriter(ObjectStore store, Scheduler scheduler, IndexSpec index, List<RunPatch.Gap> gaps) {
+    public GapWriter(
+            ObjectStore store, Scheduler scheduler, IndexSpec index, List<RunPatch.Gap> gaps, RowMask leftOut) {
+        this.leftOut = leftOut;
         this.store = store;
         this.scheduler = scheduler;
         this.index = index;
@@ -78,7 +81,7 @@ public final class GapWriter {
             Cut entry = index.layout() == Layout.HASH
                     ? nearAGap(KeyHash.of(keys.bytes(), start, end))
                     : nearAGap(keys.bytes(), start, end);
-            if (entry != null && inAGap(entry)) {
+            if (entry != null && inAGap(entry) && !leftOut.contains(ordinal)) {
                 buffer.add(entry);
                 bufferedBytes += OVERHEAD_BYTES_PER_ENTRY + entry.key().length;
             }

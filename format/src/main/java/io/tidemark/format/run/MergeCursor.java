@@ -19,6 +19,7 @@ final class MergeCursor {
     private final Scheduler scheduler;
     private final ShardReader shard;
     private final Renumbering renumbering;
+    private final @Nullable RowMask leftOut;
     private final Cut from;
     private final int endBlock;
     private final Block block;
@@ -36,12 +37,14 @@ final class MergeCursor {
             Scheduler scheduler,
             ShardReader shard,
             Renumbering renumbering,
+            @Nullable RowMask leftOut,
             Cut from,
             @Nullable Cut to,
             Block block) {
         this.store = store;
         this.scheduler = scheduler;
         this.renumbering = renumbering;
+        this.leftOut = leftOut;
         this.from = from;
         this.block = block;
         BlockRange blocks = BlockRange.of(shard.directory(), renumbering, from, to);
@@ -137,6 +140,9 @@ final class MergeCursor {
             chunk = null;
         }
         renumbering.apply(block, shard);
+        if (leftOut != null) {
+            leftOut.removeFrom(block);
+        }
         nextEntry = block.rank(from);
     }
 

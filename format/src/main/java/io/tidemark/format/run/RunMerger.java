@@ -27,7 +27,10 @@ public final class RunMerger {
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
     private static final int MORE_READ_BYTES_FOR_CLIPPINGS = 4;
 
-    private record Input(ShardReader shard, Renumbering renumbering) {}
+    private record Input(
+            ShardReader shard,
+            Renumbering renumbering,
+            @Nullable RowMask leftOut) {}
 
     private record BlockStart(Cut floor, MergeCursor cursor, int block) {}
 
@@ -51,6 +54,11 @@ public final class RunMerger {
 
     /** Returns the range's shards in entry order, or none if it has no entry. */
     public List<Shard> merge(Layout layout, RangeMerge range, Supplier<String> newLocation) {
+        return merge(layout, range, null, newLocation);
+    }
+
+    /** @param leftOut rows of the merged run that are to have no entry */
+    public List<Shard> merge(Layout layout, RangeMerge range, @Nullable RowMask leftOut, Supplier<String> newLocation) {
         List<MergeSource> sources = MergeSource.of(range.inputs());
         IntFunction<Input> open = number -> {
             MergeSource source = sources.get(number);
@@ -58,7 +66,8 @@ public final class RunMerger {
                     range.isOnlyRange()
                             ? ShardReader.openOnce(store, cache, limits, layout, source.address())
                             : ShardReader.open(store, cache, limits, layout, source.address()),
-                    source.renumbering());
+                    source.renumbering(),
+                    leftOut);
         };
         return merge(layout, range.from(), range.to(), sources.size(), open, limits.mergeReadBytes(), newLocation);
     }
@@ -68,7 +77,8 @@ public final class RunMerger {
             Layout layout, Cut from, @Nullable Cut to, List<Clipping> clippings, Supplier<String> newLocation) {
         IntFunction<Input> open = number -> new Input(
                 ShardReader.of(clippings.get(number), layout),
-                clippings.get(number).renumbering());
+                clippings.get(number).renumbering(),
+                null);
         return merge(
                 layout,
                 from,
@@ -133,8 +143,15 @@ public final class RunMerger {
                 new HeapRoom("the keys of a merge, which are too long for a sorted index but not for a hash index");
         return readEach(blocks.size(), number -> {
             Input input = open.apply(number);
-            MergeCursor cursor =
-                    new MergeCursor(store, scheduler, input.shard(), input.renumbering(), from, to, blocks.get(number));
+            MergeCursor cursor = new MergeCursor(
+                    store,
+                    scheduler,
+                    input.shard(),
+                    input.renumbering(),
+                    input.leftOut(),
+                    from,
+                    to,
+                    blocks.get(number));
             if (layout == Layout.SORTED) {
                 memory.take(cursor.memoryForKeys());
             }

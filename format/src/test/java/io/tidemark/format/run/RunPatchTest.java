@@ -71,7 +71,7 @@ class RunPatchTest {
             RunPatch patch = new RunPatch(run, damaged);
             List<Shard> written = new ArrayList<>();
             for (int from = 0; from < FILES; from += 2) {
-                written.addAll(new GapWriter(store, scheduler, index, patch.gaps())
+                written.addAll(new GapWriter(store, scheduler, index, patch.gaps(), new RowMask())
                         .write(
                                 parquet,
                                 files.subList(from, from + 2),

@@ -80,7 +80,11 @@ final class Auditor implements TableSource {
             case RunsMerged merged -> lookUp(after.index(merged.index()), anyInstant());
             case RunRepaired repaired -> verify(after.index(repaired.index()), anyInstant());
             case MergeAdvanced advanced
-            when !after.pinned(advanced.merge()) -> verify(after.index(advanced.index()), anyInstant());
+            when !after.pinned(advanced.merge()) -> {
+                // It may have erased entries, which the oldest instant would miss first.
+                lookUp(after.index(advanced.index()), after.horizon());
+                verify(after.index(advanced.index()), anyInstant());
+            }
             case RunDiscarded discarded -> lookUp(after.index(discarded.index()), anyInstant());
             case IndexReadied readied -> verify(after.index(readied.index()), anyInstant());
             case DuplicatesCounted counted ->

@@ -290,7 +290,8 @@ final class Mutations {
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     GrowthMutations.ALL,
-                    EvidenceMutations.ALL)
+                    EvidenceMutations.ALL,
+                    ErasureMutations.ALL)
             .flatMap(List::stream)
             .toList();
 

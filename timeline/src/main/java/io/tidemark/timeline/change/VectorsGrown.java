@@ -10,7 +10,7 @@ import java.util.Objects;
 /**
  * The outcome of one task that folds deletes into vectors.
  *
- * @param files the ids of the files whose vectors now have every delete through {@code through}
+ * @param files the ids of the files whose vectors now have every delete through {@code through}; none if a repair has made the vectors anew
  * @param vectors by file id, those of their vectors that grew
  */
 public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, VectorRef> vectors) implements Change {
@@ -35,6 +35,11 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
                         old == null ? vector.sinceAtLatest(draft.timeMillis) : vector.since(old.sinceMillis())));
             }
         });
+        if (files.isEmpty()) {
+            for (long index : draft.indexes.keySet()) {
+                draft.updateCoverage(index, coverage -> coverage.unerasing(vectors.keySet()));
+            }
+        }
         for (long id : files) {
             DataFile file = draft.files.find(id);
             if (file != null && file.foldedThrough() < through) {

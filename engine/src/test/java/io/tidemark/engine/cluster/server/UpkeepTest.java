@@ -222,6 +222,8 @@ class UpkeepTest {
             server.execute("t", new Settle(write(server), false));
         }
         server.execute("t", new Compact(false));
+        // With it, workers would probe for the tail's keys.
+        server.execute("t", new DropIndex(server.table("t").index("id").id()));
         write(server, List.<Object[]>of(new Object[] {-1L, 0L}));
 
         Count count = countAll(server);

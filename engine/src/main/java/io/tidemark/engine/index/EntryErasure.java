@@ -1,0 +1,170 @@
+package io.tidemark.engine.index;
+
+import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.run.RowMask;
+import io.tidemark.format.run.Run;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.Coverage;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.ErasedEntries;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Merge;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Chooses the dead rows whose entries a rewrite of one run leaves out. It is for files that stay in the table: imported and
+ * followed ones, and those that compaction has failed to rewrite in time. See journal/entries-of-erased-rows.md.
+ */
+record EntryErasure(Term term, TableState state, Index index, Run run, Effort effort) {
+    /** Bounds the mask that each worker holds, at about two bytes a row. The rest is left to the next rewrite. */
+    private static final int TASK_ROWS_PER_REWRITE = 8;
+
+    private static final int PARTS_OF_A_PERIOD_LATE = 4;
+
+    /** It reads nothing. */
+    boolean isDue() {
+        boolean cheap =
+                effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
+        return index.ready()
+                && state.header().level() >= ErasedEntries.FEATURE_LEVEL
+                && files().stream()
+                        .anyMatch(file -> waiting(file) > 0
+                                && throughOf(file) > erasedOf(file).through()
+                                && (cheap
+                                        || effort.mustErase(term, erasedOf(file).timeMillis())));
+    }
+
+    /** Empty if retained instants still have all those rows. Files with none are listed too, so that they come due together. */
+    Map<Long, ErasedEntries> choose() {
+        long now = term.scheduler().nowMillis();
+        long room = TASK_ROWS_PER_REWRITE * term.settings().taskRows();
+        Map<Long, ErasedEntries> chosen = new TreeMap<>();
+        List<DataFile> toRead = new ArrayList<>();
+        for (DataFile file : files()) {
+            if (waiting(file) > 0) {
+                toRead.add(file);
+            } else {
+                chosen.put(
+                        file.id(),
+                        new ErasedEntries(
+                                erasedOf(file).through(), erasedOf(file).rows(), now));
+            }
+        }
+        toRead.sort(Comparator.comparingLong(file -> erasedOf(file).timeMillis()));
+        long found = 0;
+        for (Iterator<List<DataFile>> groups = groupsOf(term, toRead).iterator(); groups.hasNext() && found < room; ) {
+            List<DataFile> group = groups.next();
+            forEachVector(
+                    term,
+                    group,
+                    (file, vector) -> chosen.put(
+                            file.id(),
+                            new ErasedEntries(
+                                    throughOf(file),
+                                    vector.deadAt(throughOf(file)).getCardinality(),
+                                    now)));
+            found += group.stream()
+                    .mapToLong(file ->
+                            Objects.requireNonNull(chosen.get(file.id())).rows()
+                                    - erasedOf(file).rows())
+                    .sum();
+        }
+        return found == 0 ? Map.of() : chosen;
+    }
+
+    /** The rows that a recorded merge leaves out and its inputs still have, in the ordinals of its output. */
+    static Slice storeMask(Term term, Job job, Merge merge, Coverage coverage) {
+        Run merged = Run.merged(merge.runsIn(coverage), List.of());
+        Map<Long, Long> starts = new TreeMap<>();
+        List<DataFile> files = new ArrayList<>();
+        long start = 0;
+        for (int i = 0; i < merged.fileIds().length; start += merged.fileRows()[i++]) {
+            long id = merged.fileIds()[i];
+            if (merge.erasing().get(id) instanceof ErasedEntries after
+                    && !(coverage.erasedOf(id) instanceof ErasedEntries before && before.through() == after.through())
+                    && job.snapshot().retains(id)) {
+                starts.put(id, start);
+                files.add(Objects.requireNonNull(job.snapshot().file(id)));
+            }
+        }
+        RowMask mask = new RowMask();
+        for (List<DataFile> group : groupsOf(term, files)) {
+            forEachVector(term, group, (file, vector) -> {
+                RoaringBitmap rows = vector.deadAt(
+                        Objects.requireNonNull(merge.erasing().get(file.id())).through());
+                if (coverage.erasedOf(file.id()) instanceof ErasedEntries before) {
+                    rows.andNot(vector.deadAt(before.through()));
+                }
+                mask.add(Objects.requireNonNull(starts.get(file.id())), rows);
+            });
+        }
+        byte[] bytes = mask.encode();
+        String location = job.output().names(term.node(), "mask").get();
+        term.node().store().put(location, bytes);
+        return new Slice(location, 0, bytes.length);
+    }
+
+    private List<DataFile> files() {
+        return Arrays.stream(run.fileIds())
+                .mapToObj(state::file)
+                .filter(file -> file != null
+                        && !file.removed()
+                        && file.vector() instanceof VectorRef vector
+                        && stays(file, vector))
+                .toList();
+    }
+
+    private boolean stays(DataFile file, VectorRef vector) {
+        Retention retention = state.header().retention();
+        long now = term.scheduler().nowMillis();
+        long grace = retention.eraseSeconds() * 1000 / PARTS_OF_A_PERIOD_LATE;
+        return effort == Effort.PURGE
+                || state.following() != null
+                || (file.imported() && retention.keepsImports())
+                || retention.erasureDeadline(vector.sinceMillis(), now) + grace < now;
+    }
+
+    private int waiting(DataFile file) {
+        return file.deadRows() - erasedOf(file).rows();
+    }
+
+    private ErasedEntries erasedOf(DataFile file) {
+        return Objects.requireNonNullElseGet(
+                index.coverage().erasedOf(file.id()),
+                () -> new ErasedEntries(
+                        0, 0, Objects.requireNonNull(file.vector()).sinceMillis()));
+    }
+
+    /** No later vector may gain a delete up to it. A followed file's deletes go straight into its vector. */
+    private long throughOf(DataFile file) {
+        return state.following() != null ? state.horizon() : Math.min(state.horizon(), file.foldedThrough());
+    }
+
+    private static List<List<DataFile>> groupsOf(Term term, List<DataFile> files) {
+        return Groups.packed(
+                files, file -> (double) file.deadRows() / term.settings().taskRows());
+    }
+
+    private static void forEachVector(Term term, List<DataFile> files, BiConsumer<DataFile, DeletionVector> action) {
+        Iterator<DeletionVector> vectors =
+                Readers.of(term.node()).afresh().vectorsOf(files).iterator();
+        files.forEach(file -> action.accept(file, vectors.next()));
+    }
+}
