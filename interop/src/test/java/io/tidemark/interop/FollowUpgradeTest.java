@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
@@ -15,7 +16,6 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.follow.NewFollowers;
@@ -142,8 +142,8 @@ class FollowUpgradeTest {
         }
 
         @Override
-        public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
-            SourceReader reader = sources.reader(layout, store, parquet);
+        public SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache) {
+            SourceReader reader = sources.reader(layout, store, scheduler, cache);
             return (SourceReader) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {SourceReader.class}, (_, method, arguments) -> {
                         Object result = method.invoke(reader, arguments);

@@ -29,7 +29,8 @@ final class VerifyIndex extends IndexBoundCommand {
         });
         if (!found.exact()) {
             throw ErrorCode.DAMAGED.error(
-                    "Index '" + name() + "' differs from its table. Drop it and create it again.");
+                    "Index '" + name()
+                            + "' is not exact. If its entries differ from its table, drop it and create it again. A followed table that differs from its source is mended in the background.");
         }
     }
 }

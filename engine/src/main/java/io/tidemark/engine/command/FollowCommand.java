@@ -1,6 +1,7 @@
 package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.tidemark.core.Since;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.state.SourceName;
@@ -10,6 +11,7 @@ import java.time.Duration;
 @JsonSubTypes({
     @JsonSubTypes.Type(FollowCommand.BeginFollowing.class),
     @JsonSubTypes.Type(FollowCommand.CatchUp.class),
+    @JsonSubTypes.Type(FollowCommand.DoubtInstant.class),
     @JsonSubTypes.Type(FollowCommand.ExplainLostFile.class),
     @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
 })
@@ -35,6 +37,16 @@ public interface FollowCommand extends Command {
         public long run(Leadership leader) {
             leader.follower().catchUp(Follower.PATIENCE);
             return leader.term().state().instant();
+        }
+    }
+
+    /** A verification has found that it differs from the source. The sequencer looks for itself, in the background. */
+    @Since(4)
+    record DoubtInstant(long instant) implements FollowCommand {
+        @Override
+        public long run(Leadership leader) {
+            leader.follower().doubt(instant);
+            return instant;
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,9 +29,11 @@ final class DeleteMatcher {
     private final NodeContext node;
     private final SourceReader source;
     private final List<Target> targets;
+    private final BiPredicate<Deletion, Target> applies;
     private final List<DeletedRows> found;
 
-    DeleteMatcher(NodeContext node, SourceReader source, List<Target> targets) {
+    DeleteMatcher(NodeContext node, SourceReader source, List<Target> targets, BiPredicate<Deletion, Target> applies) {
+        this.applies = applies;
         this.node = node;
         this.source = source;
         this.targets = targets;
@@ -54,18 +57,17 @@ final class DeleteMatcher {
     }
 
     private void matchPositions(List<Deletion> deletions) {
-        Map<String, List<Integer>> byLocation = IntStream.range(0, targets.size())
+        Map<String, List<Integer>> byName = IntStream.range(0, targets.size())
                 .boxed()
-                .collect(Collectors.groupingBy(
-                        i -> targets.get(i).file().source().location()));
+                .collect(Collectors.groupingBy(i -> targets.get(i).name()));
         for (List<Deletion> some : Groups.ofSize(deletions, PARALLEL_READS)) {
             List<Map<String, RoaringBitmap>> read =
                     node.scheduler().map(some, PARALLEL_READS, deletion -> source.positions(deletion.file()));
             for (int i = 0; i < some.size(); i++) {
                 Deletion deletion = some.get(i);
                 read.get(i)
-                        .forEach((location, positions) -> byLocation.getOrDefault(location, List.of()).stream()
-                                .filter(target -> deletion.appliesTo(targets.get(target)))
+                        .forEach((name, positions) -> byName.getOrDefault(name, List.of()).stream()
+                                .filter(target -> applies.test(deletion, targets.get(target)))
                                 // As Iceberg's readers do, this ignores a position that the file does not have.
                                 .forEach(target -> found.get(target)
                                         .of(deletion)
@@ -89,14 +91,14 @@ final class DeleteMatcher {
             }
         }
         List<Integer> affected = IntStream.range(0, targets.size())
-                .filter(i -> deletions.stream().anyMatch(deletion -> deletion.appliesTo(targets.get(i))))
+                .filter(i -> deletions.stream().anyMatch(deletion -> applies.test(deletion, targets.get(i))))
                 .boxed()
                 .toList();
         node.scheduler().map(affected, PARALLEL_READS, i -> {
             Target target = targets.get(i);
             forEachKey(target, columns, (position, bytes, start, end) -> {
                 for (Deletion deletion : byKey.getOrDefault(ByteBuffer.wrap(bytes, start, end - start), List.of())) {
-                    if (deletion.appliesTo(target)) {
+                    if (applies.test(deletion, target)) {
                         found.get(i).of(deletion).add(position);
                     }
                 }

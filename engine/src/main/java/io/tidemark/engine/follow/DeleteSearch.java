@@ -117,9 +117,9 @@ final class DeleteSearch {
                         .flatMap(locations -> locations.list().stream())
                         .iterator();
         for (Deletion deletion : deletions) {
-            List<String> locations = deletion.file().referenced() instanceof String one ? List.of(one) : listed.next();
-            locations.stream()
-                    .flatMap(round.liveAfter(deletion.step())::at)
+            List<String> names = deletion.file().referenced() instanceof String one ? List.of(one) : listed.next();
+            names.stream()
+                    .flatMap(round.liveAfter(deletion.step())::named)
                     .filter(entry -> deletion.appliesTo(round.target(entry.id(), null)))
                     .forEach(entry -> byPosition
                             .computeIfAbsent(entry.id(), _ -> new ArrayList<>())

@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
@@ -9,6 +10,7 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
+import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
@@ -28,6 +30,9 @@ public final class Follower {
     /** Counts the snapshots that were compared with the whole table, and not only with the one before. */
     public static final String FULL_COMPARISONS = "tidemark.follow.full.comparisons";
 
+    /** Counts the instants that a background comparison has found to differ from the source. */
+    public static final String DIFFERENCES = "tidemark.follow.differences";
+
     /** How long a read waits. */
     public static final Duration PATIENCE = Duration.ofSeconds(10);
 
@@ -38,21 +43,24 @@ public final class Follower {
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
 
-    /** A snapshot that could not be followed. Trying again may mean reading all the manifests, so it is paced. */
+    /** A snapshot that could not be followed. Trying again may mean reading the whole list of files, so it is paced. */
     private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
 
     private final Term term;
     private final SharedRuns<SourceHead> runs;
+    private final SourceChecks checks;
     private final AtomicBoolean started = new AtomicBoolean();
     private @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
     private boolean retyped;
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
+    private volatile SourceComparison.@Nullable Findings toMend;
 
     public Follower(Term term) {
         this.term = term;
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
+        this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
     }
 
@@ -129,6 +137,21 @@ public final class Follower {
         catchUp(patience);
     }
 
+    /** A verification has found that this instant differs from the source. */
+    public void doubt(long instant) {
+        checks.doubt(instant);
+    }
+
+    public static boolean isAtLevel4(TableState state) {
+        return state.header().level() >= FeatureLevel.declaredOn(SourceCompared.class);
+    }
+
+    /** Reads of the latest wait for it, or get its error. */
+    private void mend(SourceComparison.Findings findings) {
+        toMend = findings;
+        term.scheduler().await(runs.next());
+    }
+
     /** The first instant from which the source still has every snapshot. Those after the look don't count. */
     private static long afterLastExpired(TableState state, SourceHead head) {
         long after = 0;
@@ -165,6 +188,7 @@ public final class Follower {
             SourceHead head = reachCurrent();
             caughtUpNanos = startNanos;
             report(null);
+            checks.startIfDue(head);
             return head;
         } catch (TidemarkException e) {
             if (!term.lifetime().alive()) {
@@ -233,7 +257,19 @@ public final class Follower {
         if (mirror == null) {
             mirror = new Mirror(term);
         }
+        if (following().position() == null && isAtLevel4(term.state())) {
+            mirror.learnSpellings(head);
+            term.record(new SourceCompared(term.state().instant()));
+        }
         mirror.reach(head);
+        if (!following().spelled() && isAtLevel4(term.state())) {
+            mirror.learnSpellings(head);
+        }
+        if (toMend instanceof SourceComparison.Findings findings) {
+            SourceComparison census = new SourceComparison(term.node(), term.board(), term.lifetime(), term.state());
+            mirror.mend(head, census.entries(head), findings.replaced());
+            toMend = null;
+        }
         if (retyped) {
             mirror.expireEarlierSnapshots();
             retyped = false;

@@ -5,7 +5,7 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import java.util.List;
 
-/** Finds the data files that position deletes name, where their manifest does not say. */
+/** Finds the data files that position deletes name, where their entry does not say. */
 public record ListTargets(String layout, List<SourceFile> deletes) implements SourceTask<ListTargets.Locations> {
     private static final int PARALLEL_READS = 8;
 

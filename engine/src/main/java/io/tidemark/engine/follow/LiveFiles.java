@@ -43,6 +43,11 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
         return new LiveFiles(byLocation.minus(entry), byPartition.minus(entry));
     }
 
+    Stream<Entry> named(String name) {
+        return at(Provenance.locationIn(name))
+                .filter(entry -> entry.provenance.nameOf(entry.location).equals(name));
+    }
+
     Stream<Entry> at(String location) {
         return from(byLocation, new Entry(-1, location, new Provenance(0, "")))
                 .takeWhile(entry -> entry.location.equals(location));

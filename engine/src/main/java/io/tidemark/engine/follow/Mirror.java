@@ -5,23 +5,29 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -101,10 +107,53 @@ final class Mirror {
         List<LiveFiles.Entry> changed =
                 new StaleFiles(term.node(), term.state()).unproven(List.copyOf(live().byLocation()));
         if (!changed.isEmpty()) {
-            long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
-            reconcile(head, new Turn(head.current(), sinceMillis, false), changed);
-            expireEarlierSnapshots();
+            retake(head, entriesOf(head.current(), layoutOf(head)), changed);
         }
+    }
+
+    /**
+     * For a table that has reached the current snapshot, and differs from it.
+     *
+     * @param entries the snapshot's, from a census
+     * @param replaced the ids of files to take in afresh
+     */
+    void mend(SourceHead head, List<SourceFile> entries, Set<Long> replaced) {
+        retake(
+                head,
+                entries,
+                live().byLocation().stream()
+                        .filter(entry -> replaced.contains(entry.id()))
+                        .toList());
+    }
+
+    /** Once for each table, which is new or has reached the current snapshot. No file is indexed again. */
+    void learnSpellings(SourceHead head) {
+        Map<SourceFile.Key, Deque<Long>> ids = new HashMap<>();
+        live().byLocation()
+                .forEach(entry -> ids.computeIfAbsent(entry.key(), _ -> new ArrayDeque<>(1))
+                        .add(entry.id()));
+        Map<Long, Long> spellings = new TreeMap<>();
+        for (SourceFile file : ids.isEmpty() ? List.<SourceFile>of() : entriesOf(head.current(), head.layout(true))) {
+            Provenance provenance = file.provenance();
+            if (ids.get(new SourceFile.Key(file.location(), null, provenance.withSpelling(0)))
+                            instanceof Deque<Long> same
+                    && same.poll() instanceof Long id
+                    && provenance.spelling() != 0) {
+                spellings.put(id, provenance.spelling());
+            }
+        }
+        term.record(new PathsSpelled(spellings));
+        live = null;
+    }
+
+    private void retake(SourceHead head, List<SourceFile> entries, List<LiveFiles.Entry> changed) {
+        long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
+        reconcile(head, new Turn(head.current(), sinceMillis, false), entries, changed);
+        expireEarlierSnapshots();
+    }
+
+    private String layoutOf(SourceHead head) {
+        return head.layout(Objects.requireNonNull(term.state().following()).spelled());
     }
 
     /** Compares the table with the first of these snapshots that can be read, and takes it and those before off the list. */
@@ -120,7 +169,7 @@ final class Mirror {
                     "Table {} passes over snapshots of its source. {}",
                     term.state().name(),
                     failure.get().getMessage());
-            // Its descendants are likely to fail too, and each try reads all the manifests.
+            // Its descendants are likely to fail too, and each try reads the whole list of files.
             long passed = turn.snapshot().id();
             while (pending.size() > 1 && pending.getFirst().snapshot().parentId() == passed) {
                 passed = pending.removeFirst().snapshot().id();
@@ -145,17 +194,8 @@ final class Mirror {
                         Stream.of(Objects.requireNonNull(position())),
                         steps.stream().map(Turn::snapshot))
                 .toList();
-        List<Difference> differences = workers.run(new CompareSnapshots(head.layout(), snapshots), true)
-                .list();
-        for (int i = 0; i < differences.size(); i++) {
-            SourceSnapshot next = snapshots.get(i + 1);
-            // One of its files may have taken the path of another, and look the same in the manifests.
-            if (head.sequenceOf(next) == 0
-                    && next.parentId() == snapshots.get(i).id()
-                    && head.filesAddedBy(next) > differences.get(i).added().size()) {
-                return 0;
-            }
-        }
+        List<Difference> differences =
+                workers.run(new FindChanges(layoutOf(head), snapshots), true).list();
         if (differences.isEmpty()) {
             return 0;
         }
@@ -164,20 +204,25 @@ final class Mirror {
     }
 
     private void reconcile(SourceHead head, Turn turn) {
-        reconcile(head, turn, List.of());
+        reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), List.of());
+    }
+
+    private List<SourceFile> entriesOf(SourceSnapshot snapshot, String layout) {
+        List<SourcePart> parts =
+                workers.run(new ListParts(layout, snapshot.listing()), true).list();
+        List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
+                .map(group -> new ReadParts(layout, group, 0))
+                .toList();
+        return workers.runAll(tasks, tasks.size() == 1).stream()
+                .flatMap(entries -> entries.list().stream())
+                .toList();
     }
 
     /** By comparing all of a snapshot's files with the table's. It needs nothing of any earlier snapshot. */
-    private void reconcile(SourceHead head, Turn turn, List<LiveFiles.Entry> changed) {
+    private void reconcile(SourceHead head, Turn turn, List<SourceFile> entries, List<LiveFiles.Entry> changed) {
         SourceSnapshot snapshot = turn.snapshot();
         term.node().metrics().counter(Follower.FULL_COMPARISONS).increment();
-        List<SourceManifest> manifests = workers.run(new ListManifests(head.layout(), snapshot.listing()), true)
-                .list();
-        List<ReadManifests> tasks = Groups.packed(manifests, manifest -> manifest.files() / ENTRIES_PER_TASK).stream()
-                .map(group -> new ReadManifests(head.layout(), group))
-                .toList();
-        List<SourceFile> all = workers.runAll(tasks, tasks.size() == 1).stream()
-                .flatMap(entries -> entries.list().stream())
+        List<SourceFile> all = entries.stream()
                 .sorted(Comparator.comparingLong(file -> file.provenance().sequence()))
                 .toList();
         List<LiveFiles.Entry> had = List.copyOf(live().byLocation());
@@ -230,7 +275,8 @@ final class Mirror {
                     file -> Objects.requireNonNull(footers.get(file.key())));
             previousId = turn.snapshot().id();
         }
-        List<DeleteSearch.Share> shares = new DeleteSearch(term, head.layout(), round).divide(complete, indexedDeletes);
+        List<DeleteSearch.Share> shares =
+                new DeleteSearch(term, layoutOf(head), round).divide(complete, indexedDeletes);
         if (shares.isEmpty()) {
             record(round, null);
             return true;
@@ -239,7 +285,7 @@ final class Mirror {
             long firstInstant = Math.ceilDiv(job.pin() + lead * shares.size(), FIRST_LEAD) * FIRST_LEAD;
             List<FindDeletes> tasks = shares.stream()
                     .map(share -> new FindDeletes(
-                            head.layout(), share.deletions(), share.targets(), complete, firstInstant, job.output()))
+                            layoutOf(head), share.deletions(), share.targets(), complete, firstInstant, job.output()))
                     .toList();
             Map<Long, VectorRef> vectors = new TreeMap<>();
             for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares))) {
@@ -271,9 +317,9 @@ final class Mirror {
 
     private void inspect(SourceHead head, Stream<SourceFile> listed) {
         List<SourceFile> added = listed.filter(SourceFile::holdsRows).toList();
-        if (!head.layout().equals(layoutOfFooters)) {
+        if (!layoutOf(head).equals(layoutOfFooters)) {
             footers.clear();
-            layoutOfFooters = head.layout();
+            layoutOfFooters = layoutOf(head);
         }
         // With no sequence number, a key may have passed to another file since the last try.
         footers.keySet().removeIf(key -> key.provenance().sequence() == 0);
@@ -281,7 +327,7 @@ final class Mirror {
         List<SourceFile> unread =
                 added.stream().filter(file -> !footers.containsKey(file.key())).toList();
         List<InspectFiles> tasks = Groups.ofSize(unread, FOOTERS_PER_TASK).stream()
-                .map(files -> new InspectFiles(head.layout(), head.schema(), files))
+                .map(files -> new InspectFiles(layoutOf(head), head.schema(), files))
                 .toList();
         Iterator<SourceFile> files = unread.iterator();
         workers.runAll(tasks, unread.size() <= QUICK_FOOTERS)

@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.SnapshotsFollowed;

@@ -7,11 +7,12 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Task;
 
-/** Work on a source's manifests or files. */
+/** Work on a source's lists of files, or on the files. */
 @JsonSubTypes({
-    @JsonSubTypes.Type(CompareSnapshots.class),
-    @JsonSubTypes.Type(ListManifests.class),
-    @JsonSubTypes.Type(ReadManifests.class),
+    @JsonSubTypes.Type(FindChanges.class),
+    @JsonSubTypes.Type(ListParts.class),
+    @JsonSubTypes.Type(ReadParts.class),
+    @JsonSubTypes.Type(TakeCensus.class),
     @JsonSubTypes.Type(InspectFiles.class),
     @JsonSubTypes.Type(ListTargets.class),
     @JsonSubTypes.Type(ReadDeletedKeys.class),
@@ -26,7 +27,7 @@ public interface SourceTask<R> extends Task<R> {
     @Override
     default R run(NodeContext node) {
         try {
-            return run(node, node.sources().reader(layout(), node.store(), node.parquet()));
+            return run(node, node.sources().reader(layout(), node.store(), node.scheduler(), node.cache()));
         } catch (TidemarkException e) {
             // Reported as damage, a file that only this worker cannot see is not held against the source.
             throw e.getCause() instanceof DamagedObjectException damage ? damage : e;

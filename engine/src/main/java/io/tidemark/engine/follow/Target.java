@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param suspects the only positions that equality deletes can match; null if any may
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Target(DataFile file, Provenance provenance, int firstStep, int endStep, int @Nullable [] suspects) {}
+public record Target(DataFile file, Provenance provenance, int firstStep, int endStep, int @Nullable [] suspects) {
+    String name() {
+        return provenance.nameOf(file.source().location());
+    }
+}

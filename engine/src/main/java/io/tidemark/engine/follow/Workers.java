@@ -1,5 +1,8 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Term;
@@ -11,8 +14,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a follower's tasks. They read only the source and the latest vectors, so they need no pin against cleanup. */
-record Workers(Term term) {
+record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String tableId) {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    Workers(Term term) {
+        this(term.scheduler(), term.board(), term.lifetime(), term.state().id());
+    }
 
     <R> R run(Task<R> task, boolean small) {
         return runAll(List.of(task), small).getFirst();
@@ -20,21 +27,22 @@ record Workers(Term term) {
 
     /** @param small they take moments, so they run beside the workers' slots, as reads are waiting */
     <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small) {
-        TaskGroup group = small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true);
+        return runAll(tasks, small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true));
+    }
+
+    <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group) {
         List<CompletableFuture<Result>> submitted = tasks.stream()
-                .map(task -> term.board().submit(term.state().id(), task, group, null))
+                .map(task -> board.submit(tableId, task, group, null))
                 .toList();
         try {
             List<R> results = new ArrayList<>();
             for (int i = 0; i < tasks.size(); i++) {
-                while (!term.scheduler().awaitDone(submitted.get(i), CHECK_INTERVAL)) {
-                    if (!term.lifetime().alive()) {
+                while (!scheduler.awaitDone(submitted.get(i), CHECK_INTERVAL)) {
+                    if (!lifetime.alive()) {
                         throw Term.ended();
                     }
                 }
-                results.add(term.scheduler()
-                        .await(submitted.get(i))
-                        .get(tasks.get(i).resultType()));
+                results.add(scheduler.await(submitted.get(i)).get(tasks.get(i).resultType()));
             }
             return results;
         } finally {

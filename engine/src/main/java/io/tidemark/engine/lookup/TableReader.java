@@ -31,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -295,17 +296,18 @@ public final class TableReader {
             long indexId = ready(state.index(indexName)).id();
             long instant = at == null ? state.instant() : at;
             state.checkReadable(instant);
+            UnaryOperator<Verification> withSource = source.compareWithSource(state, instant);
             TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
             // The first round after a build can outlast the retention. The next has less to do.
             while (at == null && instant < settled.horizon()) {
                 instant = settled.instant();
                 settled = views.settled(settled, instant, true);
             }
-            return views.recovering(
+            return withSource.apply(views.recovering(
                     settled,
                     instant,
                     view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
-                            .verify());
+                            .verify()));
         });
     }
 

@@ -2,9 +2,11 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.Surveyors;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from the server that follows its table. */
@@ -51,6 +53,11 @@ public interface TableSource {
 
     /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
     default void explainLostFile(String location) {}
+
+    /** Compares an instant of a followed table with its source, and gives what that adds to a verification. */
+    default UnaryOperator<Verification> compareWithSource(TableState state, long instant) {
+        return UnaryOperator.identity();
+    }
 
     /** The workers for one verification, or null if the reader is to do it alone. */
     default @Nullable Surveyors surveyors(TableState state) {

@@ -7,8 +7,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry of a source's manifest.
+ * An entry of a source's list of files.
  *
+ * @param size as its writer says, so only a guess
+ * @param rows likewise
  * @param partitionValues by column id, as text: the values of its identity partitions
  * @param deletes null for a data file
  */
@@ -22,7 +24,7 @@ public record SourceFile(
     /**
      * @param equalityIds the columns that name the deleted rows; none if positions do
      * @param everywhere equality deletes that apply in all partitions
-     * @param referenced the one data file that position deletes are for, if the manifest says so
+     * @param referenced the {@linkplain Provenance#nameOf name} of the one data file that position deletes are for, if known
      * @param blob where a deletion vector lies in its file
      */
     public record Deletes(
@@ -31,7 +33,7 @@ public record SourceFile(
             @Nullable String referenced,
             @Nullable Slice blob) {}
 
-    /** The same for two entries of one file, however each manifest spells the rest. */
+    /** The same for one entry in any list, whatever that says of its size and rows. */
     public record Key(String location, @Nullable Slice blob, Provenance provenance) {}
 
     public Key key() {
@@ -65,6 +67,8 @@ public record SourceFile(
             return data.sequence() < provenance.sequence() && (samePartition || deletesEverywhere());
         }
         return data.sequence() <= provenance.sequence()
-                && (referenced() == null ? samePartition : dataLocation.equals(referenced()));
+                && (referenced() == null
+                        ? samePartition
+                        : data.nameOf(dataLocation).equals(referenced()));
     }
 }

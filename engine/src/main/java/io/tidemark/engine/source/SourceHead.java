@@ -15,8 +15,12 @@ public interface SourceHead {
     /** With no key, and with every column optional, since the source may make it so at any time. */
     Schema schema();
 
-    /** All that a worker needs to read the manifests and files of any of these snapshots. */
-    String layout();
+    /**
+     * All that a worker needs to read any of these snapshots.
+     *
+     * @param spelled whether entries get their {@code spelling}, which nodes below feature level 4 cannot read
+     */
+    String layout(boolean spelled);
 
     /** Of the main branch. */
     SourceSnapshot current();
@@ -39,11 +43,6 @@ public interface SourceHead {
 
     /** Counts the commits to all branches. It is 0 where the source does not. */
     default long sequenceOf(SourceSnapshot snapshot) {
-        return 0;
-    }
-
-    /** How many data files its writer says that it added. It is 0 where that says nothing. */
-    default long filesAddedBy(SourceSnapshot snapshot) {
         return 0;
     }
 }

@@ -3,24 +3,33 @@ package io.tidemark.engine.source;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Reads one source's manifests and files. Throws {@code invalid} for what cannot be honoured. */
+/**
+ * Reads one source's lists of files, and the files. It believes no count that a writer gives. It throws {@code invalid} for
+ * what cannot be honoured. A listing is that of a {@link SourceSnapshot}.
+ */
 public interface SourceReader {
-    List<SourceManifest> manifests(String listing);
+    /** What one snapshot changed from any other. Empty if that may be more than {@code most} entries, or cannot be told. */
+    Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most);
 
-    /** The live entries that have rows. */
-    List<SourceFile> files(SourceManifest manifest);
+    /** Together they hold every data file and delete file of the snapshot. */
+    List<SourcePart> parts(String listing);
 
-    /** Those that the manifest's own snapshot added. Writers list them first, so it seldom decodes the rest. */
-    List<SourceFile> addedFiles(SourceManifest manifest);
+    /** It stops after {@code most}. */
+    List<SourceFile> files(SourcePart part, int most);
+
+    /** One share of the snapshot's data files. It checks the methods above, so it takes nothing from them or from a cache. */
+    Census census(String listing, int share, int shares);
 
     /** Reads the footer of a file of rows or of equality deletes, and binds its fields. */
     ParquetSource inspect(SourceFile file, Schema schema);
 
-    /** What a file of position deletes holds, by the location of the data file. */
+    /** What a file of position deletes holds, by the {@linkplain Provenance#nameOf name} of the data file. */
     Map<String, RoaringBitmap> positions(SourceFile deletes);
 
     /** Also those that the source has dropped, since equality deletes on them still apply. */

@@ -1,6 +1,8 @@
 package io.tidemark.engine.source;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ObjectInfo;
@@ -22,7 +24,7 @@ public interface Sources {
         }
 
         @Override
-        public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
+        public SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache) {
             throw unable();
         }
 
@@ -38,7 +40,7 @@ public interface Sources {
     SourceHead look(SourceName name);
 
     /** Needs no catalog. The layout is that of a {@link SourceHead}. */
-    SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet);
+    SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache);
 
     /** Those of a table's own manifests and delete files that name a file outside the store which the state lacks. */
     default List<String> namingOtherFiles(List<ObjectInfo> metadata, TableState state, ParquetFiles parquet) {

@@ -1,2 +1,2 @@
-/** What the engine needs to know of an Iceberg table that it follows, with no Iceberg library. */
+/** A table that the engine follows, as snapshots and the changes between them. It knows no format's metadata. */
 package io.tidemark.engine.source;

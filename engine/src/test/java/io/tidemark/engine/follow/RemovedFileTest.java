@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceHead.Logged;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
@@ -54,7 +55,7 @@ class RemovedFileTest {
         }
 
         @Override
-        public String layout() {
+        public String layout(boolean spelled) {
             return "";
         }
 

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.follow;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceHead.Logged;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataJson;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -39,8 +39,8 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
     }
 
     @Override
-    public String layout() {
-        return SourceLayout.describe(metadata);
+    public String layout(boolean spelled) {
+        return SourceLayout.describe(metadata, spelled);
     }
 
     @Override
@@ -85,14 +85,6 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
     @Override
     public long sequenceOf(SourceSnapshot snapshot) {
         return listingOf(snapshot).path("sequence-number").asLong();
-    }
-
-    @Override
-    public long filesAddedBy(SourceSnapshot snapshot) {
-        return listingOf(snapshot)
-                .path("summary")
-                .path(SnapshotSummary.ADDED_FILES_PROP)
-                .asLong();
     }
 
     private static JsonNode listingOf(SourceSnapshot snapshot) {

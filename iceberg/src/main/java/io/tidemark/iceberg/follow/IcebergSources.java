@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.follow;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
@@ -89,8 +90,8 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     @Override
-    public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
-        return new IcebergReader(SourceLayout.parse(layout), guarded(store), store, parquet);
+    public SourceReader reader(String layout, ObjectStore store, Scheduler threads, ReadCache cache) {
+        return new IcebergReader(new Manifests(SourceLayout.parse(layout), guarded(store)), store, threads, cache);
     }
 
     @Override
@@ -117,16 +118,16 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     /** Gives the ids of the columns that one of the table's files has, from its fields. */
     public static Function<List<FileField>, Set<Integer>> columnsHeld(TableMetadata metadata) {
-        SourceLayout layout = SourceLayout.parse(SourceLayout.describe(metadata));
+        SourceLayout layout = SourceLayout.of(metadata);
         return fields -> FileBinding.columnsHeld(fields, layout);
     }
 
     /** Reads the footer of one of the table's data files, and binds the file as a follower would. */
     public Function<DataFile, ParquetSource> inspector(TableMetadata metadata, ParquetFiles parquet) {
-        SourceLayout layout = SourceLayout.parse(SourceLayout.describe(metadata));
-        IcebergReader reader = new IcebergReader(layout, io, ownStore, parquet);
+        SourceLayout layout = SourceLayout.of(metadata);
+        Manifests manifests = new Manifests(layout, io);
         return planned -> {
-            SourceFile file = reader.describe(planned);
+            SourceFile file = manifests.describe(planned);
             return parquet.inspectUnchecked(file.location(), new FileBinding(file, layout)::of);
         };
     }

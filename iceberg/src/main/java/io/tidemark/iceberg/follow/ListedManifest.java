@@ -1,13 +1,13 @@
 package io.tidemark.iceberg.follow;
 
-import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.engine.source.SourcePart;
 import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.jspecify.annotations.Nullable;
 
 /** As much of a manifest list's entry as Iceberg needs to read the manifest. */
-record ListedManifest(SourceManifest listed) implements ManifestFile {
+record ListedManifest(SourcePart listed) implements ManifestFile {
     @Override
     public String path() {
         return listed.path();

@@ -33,11 +33,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param everyColumn those of all its schemas, named by their ids. Old partitions and deletes may use dropped ones.
  * @param mapping for files with no field ids
+ * @param spelled see {@link IcebergHead#layout}
  */
 record SourceLayout(
         org.apache.iceberg.Schema everyColumn,
         Map<Integer, PartitionSpec> specs,
-        @Nullable MappedFields mapping) {
+        @Nullable MappedFields mapping,
+        boolean spelled) {
     /** Changes with all that gives a file other values, or another partition, while its manifest stays the same. */
     static String rules(TableMetadata metadata) {
         List<Integer> forgotten = partitionSources(metadata)
@@ -60,7 +62,11 @@ record SourceLayout(
         return Stream.concat(Stream.of(metadata.schema()), metadata.schemas().reversed().stream());
     }
 
-    static String describe(TableMetadata metadata) {
+    static SourceLayout of(TableMetadata metadata) {
+        return parse(describe(metadata, true));
+    }
+
+    static String describe(TableMetadata metadata, boolean spelled) {
         Map<Integer, NestedField> latest = new TreeMap<>();
         schemasOf(metadata)
                 .flatMap(schema -> schema.columns().stream())
@@ -78,6 +84,7 @@ record SourceLayout(
                         .ifPresent(type -> latest.put(id, NestedField.optional(id, "#" + id, type))));
         ObjectNode layout = Json.object()
                 .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
+                .put("spelled", spelled)
                 .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
         ArrayNode specs = layout.putArray("specs");
         metadata.specs().forEach(spec -> specs.add(PartitionSpecParser.toJson(spec)));
@@ -98,7 +105,8 @@ record SourceLayout(
                     layout.hasNonNull("mapping")
                             ? NameMappingParser.fromJson(layout.path("mapping").asText())
                                     .asMappedFields()
-                            : null);
+                            : null,
+                    layout.path("spelled").asBoolean());
         });
     }
 

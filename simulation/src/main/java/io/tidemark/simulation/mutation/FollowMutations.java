@@ -39,10 +39,28 @@ final class FollowMutations {
                     "Apply only the deletes of the same snapshot",
                     new Edit("Deletion", "case STANDING -> target.firstStep() == step;", "case STANDING -> false;")),
             new Mutation(
-                    "follow-merged-manifests",
-                    "Manifests that are gone are left unread only if the new ones carry all their files over",
-                    "Don't compare the counts",
-                    new Edit("CompareSnapshots", "files(come) - added(come) == files(gone)", "true")),
+                    "follow-counts",
+                    "A file's footer says how many rows it has",
+                    "Leave out a file that is listed with none",
+                    new Edit(
+                            "Round",
+                            "add(footers.apply(file), file.provenance());",
+                            "if (file.rows() > 0) add(footers.apply(file), file.provenance());")),
+            new Mutation(
+                    "follow-verified-source",
+                    "A verification compares a followed table with its source",
+                    "Compare only the index with the table",
+                    new Edit("SourceComparison", "ofIndex.exact() && same()", "ofIndex.exact()")),
+            new Mutation(
+                    "follow-mending",
+                    "A table that differs from its source is mended",
+                    "Only report it",
+                    new Edit("SourceChecks", "mend.accept(latest);", "")),
+            new Mutation(
+                    "follow-wrong-history",
+                    "The instants before a mending expire",
+                    "Go on serving them",
+                    new Edit("Mirror", "entries, changed); expireEarlierSnapshots();", "entries, changed);")),
             new Mutation(
                     "follow-own-rows",
                     "Equality deletes spare the rows of their own commit",

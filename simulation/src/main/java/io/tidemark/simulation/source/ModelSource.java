@@ -4,7 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.engine.source.SourceHead.Logged;
+import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Cells;
 import io.tidemark.store.ObjectInfo;
@@ -34,7 +35,7 @@ public final class ModelSource {
     public static final SourceName NAME = new SourceName("lake", "db.events");
     public static final String UUID = "the-source";
 
-    record Manifest(SourceManifest listed, List<SourceFile> files) {}
+    record Manifest(SourcePart listed, List<SourceFile> files) {}
 
     /** @param rows kept by the writer as it goes, and never derived from the files */
     record Version(SourceSnapshot snapshot, long sequence, List<Manifest> manifests, List<Object[]> rows) {
@@ -142,6 +143,22 @@ public final class ModelSource {
         everCurrent.add(version);
     }
 
+    /** The newest snapshot takes the place of its parent. */
+    void passOffAs(SourceSnapshot old) {
+        Version made = everCurrent.removeLast();
+        placeByNanos.pollLastEntry();
+        retained.remove(made.snapshot.id());
+        Version forged = new Version(
+                new SourceSnapshot(
+                        old.id(), old.parentId(), old.timeMillis(), old.operation(), made.snapshot.listing()),
+                made.sequence,
+                made.manifests,
+                made.rows);
+        everCommitted.put(old.id(), forged);
+        retained.put(old.id(), forged);
+        everCurrent.set(everCurrent.size() - 1, forged);
+    }
+
     void expireAllBut(int newest) {
         List<Version> kept = ancestry().stream().limit(newest).toList();
         retained.values().stream().flatMap(Version::objects).forEach(deleted::add);
@@ -181,7 +198,7 @@ public final class ModelSource {
         }
 
         @Override
-        public String layout() {
+        public String layout(boolean spelled) {
             return "";
         }
 

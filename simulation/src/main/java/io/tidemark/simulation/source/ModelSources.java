@@ -1,9 +1,12 @@
 package io.tidemark.simulation.source;
 
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.engine.source.Census;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.engine.source.SourcePart;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.Binding;
@@ -15,14 +18,22 @@ import io.tidemark.simulation.world.Dice;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** How one process sees the source: a look takes time each way, and all else is read from the store. */
 public record ModelSources(ModelSource source, Scheduler process, Dice dice) implements Sources {
+    private static final int PARALLEL_READS = 8;
+
+    private static boolean applies(SourceFile deletes, SourceFile data) {
+        return deletes.appliesTo(data.location(), data.provenance());
+    }
+
     record Positions(Map<String, List<Integer>> byFile) {}
 
     @Override
@@ -34,21 +45,52 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
     }
 
     @Override
-    public SourceReader reader(String layout, ObjectStore store, ParquetFiles parquet) {
+    public SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache) {
+        ParquetFiles parquet = new ParquetFiles(store, scheduler, cache);
         return new SourceReader() {
             @Override
-            public List<SourceManifest> manifests(String listing) {
-                return listing.isEmpty() ? List.of() : List.of(Smile.read(store.get(listing), SourceManifest[].class));
+            public Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most) {
+                List<SourceFile> before = filesAt(from.listing());
+                List<SourceFile> after = filesAt(to.listing());
+                List<SourceFile> added = Difference.minus(after, before, SourceFile::key);
+                List<SourceFile> standing = before.stream()
+                        .filter(old -> !old.holdsRows() && after.contains(old))
+                        .filter(old -> added.stream().anyMatch(file -> file.holdsRows() && applies(old, file)))
+                        .toList();
+                return Optional.of(new Difference(added, Difference.minus(before, after, SourceFile::key), standing));
             }
 
             @Override
-            public List<SourceFile> files(SourceManifest manifest) {
-                return List.of(Smile.read(store.get(manifest.path()), SourceFile[].class));
+            public List<SourcePart> parts(String listing) {
+                return listing.isEmpty() ? List.of() : List.of(Smile.read(store.get(listing), SourcePart[].class));
             }
 
             @Override
-            public List<SourceFile> addedFiles(SourceManifest manifest) {
-                return files(manifest).subList(0, Objects.requireNonNull(manifest.added()));
+            public List<SourceFile> files(SourcePart part, int most) {
+                return Stream.of(Smile.read(store.get(part.path()), SourceFile[].class))
+                        .limit(most)
+                        .toList();
+            }
+
+            @Override
+            public Census census(String listing, int share, int shares) {
+                List<SourceFile> all = filesAt(listing);
+                List<SourceFile> deletes =
+                        all.stream().filter(file -> !file.holdsRows()).toList();
+                return new Census(
+                        all.stream()
+                                .filter(file -> file.holdsRows() && all.indexOf(file) % shares == share)
+                                .toList(),
+                        deletes,
+                        file -> deletes.stream()
+                                .filter(some -> applies(some, file))
+                                .toList());
+            }
+
+            private List<SourceFile> filesAt(String listing) {
+                return scheduler.map(parts(listing), PARALLEL_READS, part -> files(part, Integer.MAX_VALUE)).stream()
+                        .flatMap(List::stream)
+                        .toList();
             }
 
             @Override

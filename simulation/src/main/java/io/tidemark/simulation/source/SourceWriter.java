@@ -1,7 +1,7 @@
 package io.tidemark.simulation.source;
 
 import io.tidemark.engine.source.SourceFile;
-import io.tidemark.engine.source.SourceManifest;
+import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.simulation.source.ModelSource.Manifest;
@@ -76,6 +76,32 @@ public final class SourceWriter {
         return () -> source.makeCurrent(before);
     }
 
+    /** Changes the current snapshot and keeps its id, so the table is as if following had missed something. */
+    public void amend() {
+        SourceSnapshot old = source.current().snapshot();
+        List<SourceFile> data = source.current()
+                .files()
+                .filter(file -> file.holdsRows() && !liveIn(file).isEmpty())
+                .toList();
+        sequence++;
+        SourceFile file = data.isEmpty() ? null : dice.oneOf(data);
+        if (file == null || dice.chance(0.4)) {
+            write(false);
+        } else if (dice.nextBoolean()) {
+            commit(List.of(), List.of(file), liveIn(file), List.of());
+        } else {
+            Object[] row = liveIn(file).getFirst();
+            Map<String, List<Integer>> positions =
+                    Map.of(file.location(), List.of(rowsOf(file).indexOf(row)));
+            commit(
+                    List.of(positionFile(positions, file.provenance().partition(), null)),
+                    List.of(),
+                    List.<Object[]>of(row),
+                    List.of());
+        }
+        source.passOffAs(old);
+    }
+
     private void write(boolean upsert) {
         List<Object[]> rows = newRows.get();
         List<SourceFile> added = new ArrayList<>();
@@ -115,7 +141,7 @@ public final class SourceWriter {
         data.stream()
                 .filter(file -> file.provenance().partition().equals(partition) && dice.nextBoolean())
                 .forEach(file -> {
-                    int position = dice.nextInt((int) file.rows());
+                    int position = dice.nextInt(rowsOf(file).size());
                     positions.put(file.location(), List.of(position));
                     gone.add(rowsOf(file).get(position));
                 });
@@ -127,7 +153,7 @@ public final class SourceWriter {
                 .files()
                 .filter(deletes -> file.location().equals(deletes.referenced()))
                 .toList();
-        int position = dice.nextInt((int) file.rows());
+        int position = dice.nextInt(rowsOf(file).size());
         List<Integer> positions = Stream.concat(
                         Stream.of(position),
                         old.stream()
@@ -185,17 +211,8 @@ public final class SourceWriter {
                 .forEach((holdsRows, files) -> {
                     if (!files.isEmpty()) {
                         manifests.add(new Manifest(
-                                new SourceManifest(
-                                        put(Smile.write(files)),
-                                        sequence,
-                                        !holdsRows,
-                                        files.size(),
-                                        (int) files.stream()
-                                                .filter(added::contains)
-                                                .count(),
-                                        0,
-                                        id,
-                                        0),
+                                new SourcePart(
+                                        put(Smile.write(files)), sequence, !holdsRows, files.size(), null, 0, id, 0),
                                 files));
                     }
                 });
@@ -227,7 +244,12 @@ public final class SourceWriter {
         String location = parquet(source.schema().columns(), rows);
         rowsByFile.put(location, rows);
         return new SourceFile(
-                location, 0, rows.size(), new Provenance(itsSequence, partitionOf(rows.getFirst())), Map.of(), null);
+                location,
+                0,
+                dice.chance(0.1) ? dice.among(0, 1000) : rows.size(),
+                new Provenance(itsSequence, partitionOf(rows.getFirst())),
+                Map.of(),
+                null);
     }
 
     private SourceFile positionFile(

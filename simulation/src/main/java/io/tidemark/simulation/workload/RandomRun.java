@@ -70,9 +70,7 @@ public final class RandomRun {
 
     private void direct(Client director) {
         Nemesis nemesis = new Nemesis(cluster);
-        if (followed) {
-            followSource(director);
-        }
+        SourceWriter sourceWriter = followed ? followSource(director) : null;
         if (dice.chance(0.2)) {
             cluster.addWorker(
                     dice.among(
@@ -108,8 +106,10 @@ public final class RandomRun {
         director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
         // Users die in the middle of whatever they do. What they have sent may still arrive.
         users.forEach(user -> user.process().kill());
-        if (followed) {
-            new SourceReads(cluster, director).awaitLatest();
+        if (sourceWriter != null) {
+            SourceReads reads = new SourceReads(cluster, director);
+            reads.awaitLatest();
+            reads.awaitMending(sourceWriter);
         }
         new Ending(
                         cluster,
@@ -164,7 +164,7 @@ public final class RandomRun {
         }
     }
 
-    private void followSource(Client director) {
+    private SourceWriter followSource(Client director) {
         ModelSource source = cluster.source();
         SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
@@ -186,6 +186,7 @@ public final class RandomRun {
             Client analyst = user("analyst-" + i);
             repeat(analyst, Duration.ofMillis(700), new SourceReads(cluster, analyst)::step);
         }
+        return writer;
     }
 
     private List<Neighbour> startNeighbours(int count) {

@@ -3,7 +3,10 @@ package io.tidemark.simulation.workload;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
@@ -13,9 +16,13 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** An analyst who knows the source: reads of its latest snapshot must be fresh, and those by id must be of that one. */
 final class SourceReads {
@@ -80,6 +87,51 @@ final class SourceReads {
             return cluster.oracle().state().header().dropped() || Client.succeeds(this::step) && caughtUp()
                     ? List.of()
                     : List.of("behind");
+        });
+    }
+
+    /** For a table that has caught up. A verification must notice a difference, and the table must then be mended. */
+    void awaitMending(SourceWriter writer) {
+        TableState before = cluster.oracle().state();
+        Optional<Index> index =
+                before.indexes().values().stream().filter(Index::ready).findFirst();
+        if (before.header().dropped()
+                || index.isEmpty()
+                || source.history().getLast() == SourceSnapshot.NO_ID
+                || !Follower.isAtLevel4(before)) {
+            return;
+        }
+        writer.amend();
+        long wrong = before.snapshots().lastKey();
+        client.awaitNone("A table that differs from its source stays", () -> {
+            cluster.machines().forEach(Machine::restart);
+            try {
+                Client.succeeds(() -> {
+                    Verification found = client.ask(
+                            "verify",
+                            (server, _) -> server.reader(Cluster.TABLE)
+                                    .verify(index.get().name(), null));
+                    Violation.unless(
+                            !found.exact()
+                                    || cluster.oracle().state().snapshots().lastKey() > wrong,
+                            () -> "A table that differs from its source was called exact");
+                });
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.NOT_FOUND || cluster.oracle().explains(e)) {
+                    // With no index to verify, only the sequencer's own comparison is left.
+                    Client.succeeds(() -> client.execute(new FollowCommand.DoubtInstant(wrong)));
+                } else if (e.code() != ErrorCode.EXPIRED) {
+                    throw e;
+                }
+            }
+            TableState now = cluster.oracle().state();
+            boolean mended = now.snapshots().lastKey() > wrong;
+            Violation.unless(
+                    !mended
+                            || now.horizon() > wrong
+                            || Objects.requireNonNull(now.following()).comparedAt() == 0,
+                    () -> "An instant that differs from the source is still served");
+            return now.header().dropped() || (mended && now.horizon() > wrong) ? List.of() : List.of("wrong");
         });
     }
 

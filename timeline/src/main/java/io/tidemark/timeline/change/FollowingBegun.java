@@ -3,7 +3,6 @@ package io.tidemark.timeline.change;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
-import org.pcollections.TreePMap;
 
 /** Makes a new table the mirror of an Iceberg table. */
 public record FollowingBegun(SourceName source, String uuid) implements Change {
@@ -14,6 +13,6 @@ public record FollowingBegun(SourceName source, String uuid) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.following = new Following(source, uuid, null, TreePMap.empty(), null);
+        draft.following = new Following(source, uuid);
     }
 }

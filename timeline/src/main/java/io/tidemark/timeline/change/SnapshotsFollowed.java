@@ -72,8 +72,7 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
                     Map.of());
         }
         SourceSnapshot snapshot = step.snapshot;
-        draft.following =
-                new Following(following.source(), following.uuid(), snapshot, provenances, following.problem());
+        draft.following = following.at(snapshot, provenances);
         long time = draft.snapshots.isEmpty()
                 ? step.sinceMillis
                 : Math.max(

@@ -1,8 +1,11 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -13,14 +16,30 @@ import org.pcollections.TreePMap;
  * @param position the last snapshot followed; null before the first
  * @param provenances of the files in the latest instant, by id
  * @param problem why the last attempt to catch up failed, if it did
+ * @param spelled whether the provenances have their spellings
+ * @param comparedAt the instant of the last comparison with the source, or 0 while the earlier snapshots are in doubt
+ * @param reusedNames the columns whose name, or that of a field in them, meant another one in some snapshots
  */
 public record Following(
         SourceName source,
         String uuid,
         @Nullable SourceSnapshot position,
         TreePMap<Long, Provenance> provenances,
-        @Nullable String problem) {
+        @Nullable String problem,
+        @Since(4) boolean spelled,
+        @Since(4) long comparedAt,
+        @Since(4) @Nullable Map<String, Reuse> reusedNames) {
     private static final int WIDEST_PRECISION = 38;
+
+    /**
+     * @param noticedAt from this instant on, the name has always given the present column
+     * @param lastSnapshot the instant of the last snapshot in which it meant another
+     */
+    public record Reuse(int columnId, long noticedAt, long lastSnapshot) {}
+
+    public Following(SourceName source, String uuid) {
+        this(source, uuid, null, TreePMap.empty(), null, false, 0, null);
+    }
 
     public void checkSameSource(String foundUuid) {
         if (!foundUuid.equals(uuid)) {
@@ -30,7 +49,33 @@ public record Following(
     }
 
     public Following withProblem(@Nullable String changed) {
-        return new Following(source, uuid, position, provenances, changed);
+        return new Following(source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames);
+    }
+
+    public Following at(SourceSnapshot reached, TreePMap<Long, Provenance> live) {
+        return new Following(source, uuid, reached, live, problem, spelled, comparedAt, reusedNames);
+    }
+
+    public Following withSpellings(Map<Long, Long> spellings) {
+        TreePMap<Long, Provenance> all = provenances;
+        for (Map.Entry<Long, Long> file : spellings.entrySet()) {
+            all = all.plus(
+                    file.getKey(),
+                    Objects.requireNonNull(all.get(file.getKey())).withSpelling(file.getValue()));
+        }
+        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames);
+    }
+
+    public Following withComparedAt(long instant) {
+        return new Following(source, uuid, position, provenances, problem, spelled, instant, reusedNames);
+    }
+
+    public Following withReusedNames(Map<String, Reuse> names) {
+        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, names);
+    }
+
+    public Map<String, Reuse> reuses() {
+        return Objects.requireNonNullElse(reusedNames, Map.of());
     }
 
     /**

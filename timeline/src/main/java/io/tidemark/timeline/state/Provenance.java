@@ -1,9 +1,35 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
+
 /**
- * What decides which of a source's delete files apply to which of its data files.
+ * What tells a source's entries of one file apart, and decides which delete files apply to which data files.
  *
- * @param sequence Iceberg's data sequence number
+ * @param sequence its place in the order of the source's writes
  * @param partition the same text for the same partition spec and values
+ * @param spelling a hash of its path as the source wrote it, or 0 if that is its location
  */
-public record Provenance(long sequence, String partition) {}
+public record Provenance(
+        long sequence, String partition, @Since(4) long spelling) {
+    public Provenance(long sequence, String partition) {
+        this(sequence, partition, 0);
+    }
+
+    public Provenance withSpelling(long other) {
+        return new Provenance(sequence, partition, other);
+    }
+
+    /** What deletes call the file. One of {@code file:/x} does not apply to {@code file:///x}. */
+    public String nameOf(String location) {
+        return nameOf(location, spelling);
+    }
+
+    public static String nameOf(String location, long spelling) {
+        return spelling == 0 ? location : location + '\0' + spelling;
+    }
+
+    public static String locationIn(String name) {
+        int end = name.indexOf('\0');
+        return end < 0 ? name : name.substring(0, end);
+    }
+}

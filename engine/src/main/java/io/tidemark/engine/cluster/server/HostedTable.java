@@ -19,6 +19,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.Surveyors;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.log.Author;
@@ -32,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +76,7 @@ final class HostedTable implements TableSource {
         this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, timeline, takeovers, wakeRequest);
         this.closing = new Closing(host, this);
-        this.source = new SourceView(this, scheduler);
+        this.source = new SourceView(host, this);
         this.failedReads = new FailedReads(host, this);
         this.readWorkers = new BoardReadWorkers(scheduler, host.board(), id);
         this.reader = new TableReader(host.node(), this);
@@ -149,6 +151,11 @@ final class HostedTable implements TableSource {
     @Override
     public void explainLostFile(String location) {
         source.explainLostFile(location);
+    }
+
+    @Override
+    public UnaryOperator<Verification> compareWithSource(TableState state, long instant) {
+        return source.verify(state, instant);
     }
 
     TableReader reader() {

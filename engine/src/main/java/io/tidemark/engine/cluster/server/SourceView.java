@@ -5,8 +5,13 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.follow.SourceComparison;
+import io.tidemark.engine.follow.TakeCensus;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
+import io.tidemark.engine.verify.Verification;
 import io.tidemark.store.Locations;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -16,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
@@ -26,15 +32,17 @@ public final class SourceView {
      */
     private static final Duration GAP_OF_CATCH_UPS = Sources.GAP_OF_LOOKS.plusMillis(2);
 
+    private final Host host;
     private final HostedTable table;
     private final Scheduler scheduler;
     private final SharedRuns<Long> catchUps;
     /** When the last catching up that succeeded here began. */
     private volatile @Nullable Long caughtUpNanos;
 
-    SourceView(HostedTable table, Scheduler scheduler) {
+    SourceView(Host host, HostedTable table) {
+        this.host = host;
         this.table = table;
-        this.scheduler = scheduler;
+        this.scheduler = host.node().scheduler();
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
     }
 
@@ -131,6 +139,30 @@ public final class SourceView {
 
     public Optional<Duration> lagIfSequencer() {
         return table.takeovers().leadership().map(leader -> leader.follower().lag());
+    }
+
+    /** Compares an instant with the source, and gives what that adds to the verification of an index. */
+    UnaryOperator<Verification> verify(TableState state, long instant) {
+        if (!(state.following() instanceof Following following)) {
+            return UnaryOperator.identity();
+        }
+        SourceHead head = host.node().sources().look(following.source());
+        following.checkSameSource(head.uuid());
+        Optional<SourceComparison.Findings> found = new SourceComparison(
+                        host.node(), host.board(), host.lifetime(), state)
+                .compare(head, instant, TakeCensus.Depth.FOOTERS);
+        if (found.isEmpty()) {
+            return SourceComparison::unproven;
+        }
+        return ofIndex -> {
+            if (!found.get().same()) {
+                host.lifetime()
+                        .attempt(
+                                "Asking to mend table " + state.name(),
+                                () -> table.execute(new FollowCommand.DoubtInstant(instant)));
+            }
+            return found.get().addTo(ofIndex);
+        };
     }
 
     void explainLostFile(String location) {

@@ -1,6 +1,5 @@
-package io.tidemark.engine.follow;
+package io.tidemark.engine.source;
 
-import io.tidemark.engine.source.SourceFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,16 +9,15 @@ import java.util.function.Function;
 /**
  * What a snapshot changed, in data files and delete files alike.
  *
- * @param standing delete files that were there before, and may apply to the added data files. A rewrite keeps the
- *     sequence number at which it began, so the deletes since then apply to its output.
+ * @param standing delete files that were there before, and may apply to the added data files
  */
 public record Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing) {
-    int size() {
+    public int size() {
         return added.size() + removed.size() + standing.size();
     }
 
     /** Each item of {@code taken} cancels one of {@code all}, since a table may list a file twice. */
-    static <A, B> List<A> minus(List<A> all, Function<A, ?> key, List<B> taken, Function<B, ?> takenKey) {
+    public static <A, B> List<A> minus(List<A> all, Function<A, ?> key, List<B> taken, Function<B, ?> takenKey) {
         Map<Object, Integer> counts = new HashMap<>();
         taken.forEach(item -> counts.merge(takenKey.apply(item), 1, Integer::sum));
         List<A> left = new ArrayList<>();
@@ -31,7 +29,7 @@ public record Difference(List<SourceFile> added, List<SourceFile> removed, List<
         return left;
     }
 
-    static <T> List<T> minus(List<T> all, List<T> taken, Function<T, ?> key) {
+    public static <T> List<T> minus(List<T> all, List<T> taken, Function<T, ?> key) {
         return minus(all, key, taken, key);
     }
 }

@@ -1,0 +1,197 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.follow.SourceComparison.Findings;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Compares a followed table with its source in the background, and has it mended. A table that stays as it is costs nothing. */
+final class SourceChecks {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceChecks.class);
+    private static final Duration SHORTEST_PAUSE = Duration.ofMinutes(10);
+    private static final Duration FIRST_PAUSE_AFTER_A_FAILURE = Duration.ofSeconds(2);
+    /** A pause is this many times as long as the comparison before it. */
+    private static final int RESTING_FACTOR = 200;
+
+    /** The snapshots that have not been compared after this much work expire. */
+    private static final Duration LONGEST_WORK_ON_HISTORY = Duration.ofMinutes(10);
+
+    /** A larger table waits for workers. */
+    private static final int MOST_FILES_ON_A_SERVER = 20_000;
+
+    private static final int MOST_TASKS_ON_A_SERVER = 16;
+    private static final long NONE = -1;
+
+    private final Term term;
+    private final Consumer<Findings> mend;
+    private final AtomicBoolean running = new AtomicBoolean();
+    private final AtomicLong doubted = new AtomicLong(NONE);
+    private volatile long dueNanos;
+    private volatile long retryNanos;
+    /** What this term has compared, since a table below feature level 4 cannot record it. */
+    private volatile long comparedAt;
+
+    private long historyComparedFrom = Long.MAX_VALUE;
+    private Duration pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
+    private Duration workOnHistory = Duration.ZERO;
+
+    /** @param mend returns once the table has been mended */
+    SourceChecks(Term term, Consumer<Findings> mend) {
+        this.term = term;
+        this.mend = mend;
+        this.retryNanos = term.scheduler().nanoTime();
+        this.dueNanos = retryNanos + SHORTEST_PAUSE.toNanos();
+    }
+
+    /** A verification has found a difference at this instant. */
+    void doubt(long instant) {
+        doubted.accumulateAndGet(instant, Math::max);
+    }
+
+    /** For a table that has just reached this head. */
+    void startIfDue(SourceHead head) {
+        TableState state = term.state();
+        if (isDue(state)
+                && (isSmall(state) || comparisonOf(state).hasWorkers())
+                && running.compareAndSet(false, true)) {
+            term.scheduler().start(() -> {
+                long startNanos = term.scheduler().nanoTime();
+                if (!term.lifetime()
+                        .attempt("Comparing table " + state.name() + " with its source", () -> check(head, state))) {
+                    retryNanos = term.scheduler().nanoTime()
+                            + pauseAfterFailure
+                                    .plus(term.scheduler().since(startNanos))
+                                    .toNanos();
+                    pauseAfterFailure = Collections.min(List.of(SHORTEST_PAUSE, pauseAfterFailure.multipliedBy(2)));
+                }
+                running.set(false);
+            });
+        }
+    }
+
+    private boolean isDue(TableState state) {
+        long now = term.scheduler().nanoTime();
+        boolean changed = state.snapshots().lastKey() > Math.max(comparedAt, recordedIn(state));
+        return now - retryNanos >= 0
+                && (doubted.get() != NONE || doubtsHistory(state) || (changed && now - dueNanos >= 0));
+    }
+
+    /** Nodes below level 4 believed writers' counts, so a table is compared once more when the last of them has gone. */
+    private boolean doubtsHistory(TableState state) {
+        return recordedIn(state) == 0 && (comparedAt == 0 || Follower.isAtLevel4(state));
+    }
+
+    private boolean isSmall(TableState state) {
+        return state.files().live().files() <= MOST_FILES_ON_A_SERVER
+                && state.files().live().rows()
+                        <= MOST_TASKS_ON_A_SERVER * term.settings().taskRows();
+    }
+
+    private void check(SourceHead head, TableState state) {
+        long startNanos = term.scheduler().nanoTime();
+        long doubt = doubted.get();
+        TakeCensus.Depth depth = doubt == NONE ? TakeCensus.Depth.DELETES : TakeCensus.Depth.FOOTERS;
+        Findings latest = comparisonOf(state)
+                .compare(head, state.instant(), depth)
+                .orElseThrow(() -> ErrorCode.REFUSED.error("The source has expired the snapshot"));
+        Duration pause = Collections.max(
+                List.of(SHORTEST_PAUSE, term.scheduler().since(startNanos).multipliedBy(RESTING_FACTOR)));
+        if (!latest.same()) {
+            report(state.instant(), latest);
+            // If this term ends between the mending and the expiry, the next one looks at the history.
+            record(state, 0);
+            mend.accept(latest);
+        } else {
+            if (doubt >= state.horizon() && doubt < state.snapshots().lastKey()) {
+                expireIfWrong(head, doubt, depth, false);
+            }
+            if (doubtsHistory(state)) {
+                checkHistory(head, state);
+            }
+        }
+        record(state, state.instant());
+        comparedAt = state.instant();
+        pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
+        doubted.compareAndSet(doubt, NONE);
+        dueNanos = term.scheduler().nanoTime() + pause.toNanos();
+    }
+
+    /** Newest first, since an instant can expire only with all those before it. */
+    private void checkHistory(SourceHead head, TableState state) {
+        boolean lastTime = Follower.isAtLevel4(state);
+        long from = Math.min(historyComparedFrom, state.snapshots().lastKey());
+        while (from > term.state().horizon() && term.state().snapshots().lowerKey(from) instanceof Long earlier) {
+            if (workOnHistory.compareTo(LONGEST_WORK_ON_HISTORY) > 0) {
+                if (lastTime) {
+                    expireThrough(from - 1);
+                }
+                break;
+            }
+            long startNanos = term.scheduler().nanoTime();
+            try {
+                expireIfWrong(head, from - 1, TakeCensus.Depth.DELETES, lastTime);
+            } catch (TidemarkException e) {
+                if (Mirror.liesInSource(e)) {
+                    workOnHistory = workOnHistory.plus(pauseAfterFailure);
+                }
+                throw e;
+            }
+            workOnHistory = workOnHistory.plus(term.scheduler().since(startNanos));
+            from = earlier;
+            historyComparedFrom = lastTime ? from : Long.MAX_VALUE;
+        }
+        historyComparedFrom = Long.MAX_VALUE;
+        workOnHistory = Duration.ZERO;
+    }
+
+    /** @param alsoIfUnknown the source may have expired the snapshot, and then nothing can show that the instant is right */
+    private void expireIfWrong(SourceHead head, long instant, TakeCensus.Depth depth, boolean alsoIfUnknown) {
+        Optional<Findings> found = comparisonOf(term.state()).compare(head, instant, depth);
+        found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
+        if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
+            expireThrough(instant);
+        }
+    }
+
+    private void expireThrough(long instant) {
+        TableState state = term.state();
+        term.record(
+                Follower.expiryBefore(Objects.requireNonNull(state.snapshots().higherKey(instant)), state));
+    }
+
+    private void report(long instant, Findings findings) {
+        term.node().metrics().counter(Follower.DIFFERENCES).increment();
+        LOG.warn(
+                "Table {} differs from its source at instant {}, which expires with all before it. {}",
+                term.state().name(),
+                instant,
+                String.join(". ", findings.problems()));
+    }
+
+    private void record(TableState state, long instant) {
+        if (Follower.isAtLevel4(state)) {
+            term.record(new SourceCompared(instant));
+        }
+    }
+
+    private SourceComparison comparisonOf(TableState state) {
+        return new SourceComparison(term.node(), term.board(), term.lifetime(), state);
+    }
+
+    private static long recordedIn(TableState state) {
+        return Objects.requireNonNull(state.following()).comparedAt();
+    }
+}

@@ -1,0 +1,252 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.follow.TakeCensus.DeadRows;
+import io.tidemark.engine.follow.TakeCensus.Depth;
+import io.tidemark.engine.follow.TakeCensus.Item;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.verify.Verification;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Provenance;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares an instant of a followed table with a {@link Census} of its snapshot. Any server can. */
+public final class SourceComparison {
+    private static final int FILES_PER_SHARE = 20_000;
+    /** Each share reads the whole list of delete files. */
+    private static final int MOST_SHARES_FOR_DELETES = 256;
+
+    private static final int VECTORS_AT_ONCE = 256;
+    private static final int MOST_PROBLEMS = 20;
+    private static final int SLOTS_PER_TASK = 2;
+
+    /** How an instant differs from its snapshot. */
+    public static final class Findings {
+        private final List<String> problems = new ArrayList<>();
+        private final Set<Long> replaced = new TreeSet<>();
+        private boolean same = true;
+        private long missing;
+        private long extra;
+
+        public boolean same() {
+            return same;
+        }
+
+        /** The first few, for people. */
+        List<String> problems() {
+            return problems;
+        }
+
+        /** The ids of the files whose footers are not those that the table knows. */
+        Set<Long> replaced() {
+            return replaced;
+        }
+
+        public Verification addTo(Verification ofIndex) {
+            return new Verification(
+                    ofIndex.exact() && same(),
+                    ofIndex.instant(),
+                    ofIndex.rows(),
+                    ofIndex.missing() + missing,
+                    ofIndex.extra() + extra,
+                    ofIndex.duplicateKeys(),
+                    Stream.concat(problems.stream(), ofIndex.problems().stream())
+                            .toList());
+        }
+
+        private void add(long surplusRows, String problem) {
+            same = false;
+            missing += Math.max(0, -surplusRows);
+            extra += Math.max(0, surplusRows);
+            if (problems.size() < MOST_PROBLEMS) {
+                problems.add(problem);
+            }
+        }
+    }
+
+    /** @param provenance null for a file that has been removed since */
+    private record Held(DataFile file, @Nullable Provenance provenance, DeadRows dead) {
+        long liveRows() {
+            return file.rows() - dead.count();
+        }
+    }
+
+    private final NodeContext node;
+    private final Workers workers;
+    private final TableState state;
+    private final Following following;
+
+    public SourceComparison(NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
+        this.node = node;
+        this.workers = new Workers(node.scheduler(), board, lifetime, state.id());
+        this.state = state;
+        this.following = Objects.requireNonNull(state.following());
+    }
+
+    /** Empty if the source no longer has the instant's snapshot. */
+    public Optional<Findings> compare(SourceHead head, long instant, Depth depth) {
+        Map.Entry<Long, Snapshot> held = state.snapshots().floorEntry(instant);
+        if (held == null || held.getValue().id() == SourceSnapshot.NO_ID) {
+            return Optional.of(new Findings());
+        }
+        long id = held.getValue().id();
+        try {
+            return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth));
+        } catch (TidemarkException e) {
+            if (Mirror.liesInSource(e)
+                    && node.sources().look(following.source()).find(id).isEmpty()) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** For an instant that could not be compared. */
+    public static Verification unproven(Verification ofIndex) {
+        Findings none = new Findings();
+        none.problems.add("The source has expired this snapshot, so the index was compared only with the table");
+        return none.addTo(ofIndex);
+    }
+
+    /** The data files and delete files of the current snapshot. */
+    List<SourceFile> entries(SourceHead head) {
+        List<SourceFile> entries = new ArrayList<>();
+        census(head, head.current(), following.spelled(), Depth.ENTRIES, item -> entries.add(item.file()));
+        return entries;
+    }
+
+    /** Otherwise this server does the work. */
+    boolean hasWorkers() {
+        return state.header().level() >= FeatureLevel.declaredOn(TakeCensus.class)
+                && workers.board().slots() > 0;
+    }
+
+    private Findings compare(SourceHead head, SourceSnapshot snapshot, long instant, Depth depth) {
+        Map<String, List<Held>> held = heldAt(instant);
+        Findings findings = new Findings();
+        List<Item> unmatched = new ArrayList<>();
+        census(head, snapshot, true, depth, item -> {
+            if (take(held, item, one -> isEntry(one, item) && isFile(one, item) && one.dead.equals(item.dead()))
+                    == null) {
+                unmatched.add(item);
+            }
+        });
+        for (Item item : unmatched) {
+            String location = item.file().location();
+            long liveRows =
+                    (item.footer() == null ? item.file().rows() : item.footer().rows())
+                            - item.dead().count();
+            Held near = take(held, item, one -> isEntry(one, item));
+            if (near == null) {
+                findings.add(-liveRows, "The table lacks the source's entry of " + location);
+            } else if (isFile(near, item)) {
+                findings.add(
+                        near.liveRows() - liveRows,
+                        "The source deletes other rows of " + location + " than the table does: "
+                                + item.dead().count() + " against " + near.dead.count());
+            } else {
+                findings.replaced.add(near.file.id());
+                findings.add(
+                        near.liveRows() - liveRows, "The source has another file at " + location + " than the table");
+            }
+        }
+        held.forEach((location, left) ->
+                left.forEach(one -> findings.add(one.liveRows(), "The source lacks the table's entry of " + location)));
+        return findings;
+    }
+
+    /** By location, and then the live files first, since they match fewer entries. */
+    private Map<String, List<Held>> heldAt(long instant) {
+        Map<String, List<Held>> held = new LinkedHashMap<>();
+        Readers readers = Readers.of(node).afresh();
+        for (List<DataFile> files : Groups.ofSize(state.filesAt(instant).toList(), VECTORS_AT_ONCE)) {
+            Iterator<DeletionVector> vectors = readers.vectorsOf(files).iterator();
+            for (DataFile file : files) {
+                List<Held> same = held.computeIfAbsent(file.source().location(), _ -> new ArrayList<>(1));
+                same.add(
+                        file.removed() ? same.size() : 0,
+                        new Held(
+                                file,
+                                following.provenances().get(file.id()),
+                                DeadRows.of(vectors.next().deadAt(instant))));
+            }
+        }
+        return held;
+    }
+
+    private static @Nullable Held take(Map<String, List<Held>> held, Item item, Predicate<Held> wanted) {
+        List<Held> same = held.getOrDefault(item.file().location(), List.of());
+        for (int i = 0; i < same.size(); i++) {
+            if (wanted.test(same.get(i))) {
+                return same.remove(i);
+            }
+        }
+        return null;
+    }
+
+    private boolean isEntry(Held held, Item item) {
+        Provenance listed = item.file().provenance();
+        return held.provenance == null || held.provenance.equals(following.spelled() ? listed : listed.withSpelling(0));
+    }
+
+    private static boolean isFile(Held held, Item item) {
+        ParquetSource known = held.file.source();
+        ParquetSource found = item.footer();
+        return found == null
+                || (found.rows() == known.rows()
+                        && found.size() == known.size()
+                        && found.footerChecksum() == known.footerChecksum());
+    }
+
+    /** A few shares at a time, so that their results fit the heap and other jobs keep their slots. */
+    private void census(SourceHead head, SourceSnapshot snapshot, boolean spelled, Depth depth, Consumer<Item> each) {
+        long rowsWithDeletes = depth == Depth.ENTRIES
+                ? 0
+                : state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
+                        .mapToLong(DataFile::rows)
+                        .sum();
+        int shares = Math.max(
+                Math.ceilDiv(state.files().live().files(), FILES_PER_SHARE),
+                Math.clamp(rowsWithDeletes / node.settings().taskRows(), 1, MOST_SHARES_FOR_DELETES));
+        String layout = head.layout(spelled);
+        List<TakeCensus> tasks = IntStream.range(0, shares)
+                .mapToObj(share -> new TakeCensus(layout, head.schema(), snapshot.listing(), share, shares, depth))
+                .toList();
+        for (List<TakeCensus> some :
+                Groups.ofSize(tasks, Math.max(1, workers.board().slots() / SLOTS_PER_TASK))) {
+            (hasWorkers()
+                            ? workers.runAll(some, new TaskGroup(Lane.UPKEEP)).stream()
+                            : some.stream().map(task -> task.run(node)))
+                    .forEach(found -> found.items().forEach(each));
+        }
+    }
+}

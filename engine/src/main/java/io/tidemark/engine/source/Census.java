@@ -1,0 +1,13 @@
+package io.tidemark.engine.source;
+
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Some of a snapshot's data files, read afresh.
+ *
+ * @param deletes all of the snapshot's delete files
+ * @param deletesOf those that apply to one of the data files, by the format's own rules
+ */
+public record Census(
+        List<SourceFile> data, List<SourceFile> deletes, Function<SourceFile, List<SourceFile>> deletesOf) {}
