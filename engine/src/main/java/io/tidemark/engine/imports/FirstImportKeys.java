@@ -22,8 +22,7 @@ import java.util.stream.IntStream;
 
 /** Looks for a duplicate record key in a first import that is small. A large one is left to its record-key index. */
 public final class FirstImportKeys {
-    static final int MOST_FILES = 1024;
-
+    private static final int MOST_FILES = 1024;
     private static final long MOST_ROWS = 2_000_000;
     private static final long MOST_FILE_BYTES = 256 << 20;
     private static final int PARALLEL_READS = 16;

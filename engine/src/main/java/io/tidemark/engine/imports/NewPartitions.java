@@ -17,6 +17,7 @@ import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -50,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public record NewPartitions(NodeContext context, Server server, ImportPolicy policy) {
     private static final Logger LOG = LoggerFactory.getLogger(NewPartitions.class);
     private static final int PARALLEL_READS = 32;
+    private static final int PARALLEL_FAR_READS = 256;
     private static final int FILES_ASKED_FOR_A_UNIT = 32;
     private static final Duration LONGEST_WAIT_FOR_A_SEQUENCER = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(50);
@@ -124,9 +126,21 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return check(table, commit).commit;
     }
 
+    private NewPartitions during(TableState table) {
+        return new NewPartitions(
+                context.during(TakeIn.of(context.store(), table.header().level())), server, policy);
+    }
+
+    /** A request to a bucket mostly waits. Hundreds of busy threads would starve the server's pings. */
+    public static int parallelFooters(NodeContext context, String someFile) {
+        return Locations.isFileUri(someFile) && context.store().distance().near() ? PARALLEL_READS : PARALLEL_FAR_READS;
+    }
+
     private Checked check(TableState table, Commit commit) {
         try {
-            return commit.files().isEmpty() ? new Checked(commit, KeyCheck.NOT_NEEDED) : bind(table, commit);
+            return commit.files().isEmpty()
+                    ? new Checked(commit, KeyCheck.NOT_NEEDED)
+                    : during(table).bind(table, commit);
         } catch (TidemarkException unusable) {
             if (unusable.code() == ErrorCode.UNAVAILABLE || !anotherCopyCommits(table, commit)) {
                 throw unusable;
@@ -166,7 +180,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             new LoggedFiles(context, policy).requireLive(files);
         }
         InputRules rules = InputProperties.rulesOf(table);
-        List<Found> found = context.scheduler().map(named, PARALLEL_READS, file -> find(table.schema(), rules, file));
+        int parallelism = parallelFooters(context, files.getFirst());
+        List<Found> found = context.scheduler().map(named, parallelism, file -> find(table.schema(), rules, file));
         TimeUnits times = times(table);
         found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
         DurationUnits units = unitsOf(table);
@@ -176,20 +191,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
         KeyCheck unread =
                 first && table.schema().keyed() && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
-        boolean checksKeys = unread == KeyCheck.SKIPPED && files.size() <= FirstImportKeys.MOST_FILES;
-        if (!checksKeys
-                && changes.isEmpty()
-                && offers.stream().allMatch(offer -> offer.binding().constants().isEmpty())) {
-            return new Checked(commit, unread);
-        }
         PathSpellings.check(table, offers);
-        List<ParquetSource> sources = new SharedInspection(context, server.board(), table.id(), table.schema())
-                .inspect(offers, PARALLEL_READS);
+        List<ParquetSource> sources =
+                new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
-        boolean checked = checksKeys && keys.areQuickToCheck();
+        boolean checked = unread == KeyCheck.SKIPPED && keys.areQuickToCheck();
         Optional<Duplicate> duplicate = checked ? keys.firstDuplicate((_, _) -> false) : Optional.empty();
-        // A writer's first commit resolves them as all its later ones will. An import may have been given the wrong
-        // key.
+        // A writer's first commit resolves them, as its later ones will. An import may have the wrong key.
         if (duplicate.isPresent() && commit.imports()) {
             throw duplicate.get().refuse();
         }

@@ -22,25 +22,20 @@ final class CommonColumns {
     private static final Map<Type, Type> AS_DECIMALS =
             Map.of(Type.Primitive.INT, new Type.Decimal(10, 0), Type.Primitive.LONG, new Type.Decimal(19, 0));
 
-    /** The type of a field that is text in some files and unmarked bytes in others. */
-    private final Type textBesideBytes;
-
-    CommonColumns(Type textBesideBytes) {
-        this.textBesideBytes = textBesideBytes;
-    }
+    private CommonColumns() {}
 
     /** In order of first appearance. */
-    List<Column> of(List<FileField> fields) {
+    static List<Column> of(List<FileField> fields) {
         return fields.stream()
                 .collect(Collectors.groupingBy(
                         field -> field.name().toLowerCase(Locale.ROOT), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(this::column)
+                .map(CommonColumns::column)
                 .toList();
     }
 
-    private Column column(List<FileField> versions) {
+    private static Column column(List<FileField> versions) {
         // Data frames give a column no type while it holds only nulls.
         List<FileField> typed = versions.stream()
                 .filter(field -> field.shape() != Shape.FLAT
@@ -49,14 +44,15 @@ final class CommonColumns {
         return new Column(0, versions.getFirst().name(), type(typed.isEmpty() ? versions : typed), false);
     }
 
-    private Type type(List<FileField> versions) {
+    private static Type type(List<FileField> versions) {
         Shape shape = versions.getFirst().shape();
         List<FileField> alike =
                 versions.stream().filter(field -> field.shape() == shape).toList();
         IntFunction<Column> child =
                 i -> column(alike.stream().map(field -> field.children().get(i)).toList());
         return switch (shape) {
-            case FLAT -> alike.stream().map(FileField::type).reduce(this::wider).orElseThrow();
+            case FLAT ->
+                alike.stream().map(FileField::type).reduce(CommonColumns::wider).orElseThrow();
             case LIST -> new Type.ListOf(child.apply(0));
             case MAP -> new Type.MapOf(child.apply(0), child.apply(1));
             case STRUCT ->
@@ -66,9 +62,10 @@ final class CommonColumns {
         };
     }
 
-    private Type wider(Type first, Type second) {
+    private static Type wider(Type first, Type second) {
         if (List.of(first, second).containsAll(List.of(Type.Primitive.STRING, Type.Primitive.BINARY))) {
-            return textBesideBytes;
+            // Impala and older Hive leave text unmarked.
+            return Type.Primitive.STRING;
         }
         if ((first instanceof Type.Decimal || second instanceof Type.Decimal)
                 && AS_DECIMALS.getOrDefault(first, first) instanceof Type.Decimal a

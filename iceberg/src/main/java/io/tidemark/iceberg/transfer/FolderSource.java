@@ -1,18 +1,16 @@
 package io.tidemark.iceberg.transfer;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.LoggedFiles;
+import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.imports.PartitionFolder;
 import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
-import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -23,15 +21,15 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Reads a folder of Parquet files. Folders named {@code column=value}, as Hive and Spark write them, give columns. */
@@ -57,16 +55,12 @@ final class FolderSource {
         logged.requireLive(
                 locations.stream().filter(file -> !file.startsWith(folder)).toList());
         logged.requireIcebergMetadata(locations);
-        // Most files have the same outline, and one of a wide table is too large to keep for each.
-        Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
         List<Found> files = context.scheduler()
                 .map(
                         locations,
-                        Importer.PARALLEL_READS,
+                        NewPartitions.parallelFooters(context, folder),
                         location -> new Found(
-                                location,
-                                outlines.computeIfAbsent(context.parquet().outlineOf(location), same -> same),
-                                PathValues.below(folder, location)));
+                                location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
         DurationUnits units = new DurationUnits(schema);
         files.forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
@@ -115,38 +109,13 @@ final class FolderSource {
         return binding;
     }
 
-    /** Impala and older Hive leave text unmarked. Beside marked text it is text, unless some of it is not UTF-8. */
-    private List<Column> storedColumns(List<Found> files) {
-        List<FileField> fields = files.stream()
+    private static List<Column> storedColumns(List<Found> files) {
+        // Equal outlines are one object, and a wide table would list its fields again for each file.
+        Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        return CommonColumns.of(files.stream()
+                .filter(file -> seen.add(file.outline))
                 .flatMap(file -> file.outline.fieldsForNewTable(file.location).stream())
-                .toList();
-        List<Column> asText = new CommonColumns(Type.Primitive.STRING).of(fields);
-        List<Column> columns = new ArrayList<>(new CommonColumns(Type.Primitive.BINARY).of(fields));
-        for (int i = 0; i < columns.size(); i++) {
-            Column asBytes = columns.set(i, asText.get(i));
-            if (!asBytes.equals(asText.get(i)) && !allFit(files, columns)) {
-                columns.set(i, asBytes);
-            }
-        }
-        return columns;
-    }
-
-    private boolean allFit(List<Found> files, List<Column> columns) {
-        Schema schema =
-                Schemas.create(columns.stream().map(ColumnDefinition::of).toList(), List.of());
-        try {
-            context.scheduler()
-                    .map(
-                            files,
-                            Importer.PARALLEL_READS,
-                            file -> context.parquet().inspectTrustingText(file.location, schema, _ -> Binding.BY_NAME));
-            return true;
-        } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.INVALID) {
-                throw e;
-            }
-            return false;
-        }
+                .toList());
     }
 
     /** Every column that any file has, and then those that are only in paths. */

@@ -16,6 +16,7 @@ import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.vector.DeletionVector;
@@ -56,7 +57,8 @@ public final class Importer {
 
     public ReportedCommit.Report run(ImportRequest request, Caller caller) {
         try {
-            TableState state = server.createOnce(request.table(), caller, () -> create(request, caller));
+            TableState state = server.createOnce(
+                    request.table(), caller, () -> forOneImport().create(request, caller));
             return new ReportedCommit.Report(
                     state.snapshots().isEmpty()
                             ? state.instant()
@@ -72,6 +74,10 @@ public final class Importer {
                     .findAny()
                     .orElseThrow(() -> e);
         }
+    }
+
+    private Importer forOneImport() {
+        return new Importer(context.during(TakeIn.of(context.store(), server.levelOfNewTables())), server, policy);
     }
 
     private TableState create(ImportRequest request, Caller caller) {
@@ -158,7 +164,7 @@ public final class Importer {
                         files.stream()
                                 .map(file -> new SharedInspection.Offer(file.location(), file.binding()))
                                 .toList(),
-                        PARALLEL_READS);
+                        NewPartitions.parallelFooters(context, files.getFirst().location()));
         for (int i = 0; i < files.size(); i++) {
             ForeignTable.File file = files.get(i);
             if (!file.deleted().isEmpty()

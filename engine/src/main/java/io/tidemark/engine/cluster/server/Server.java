@@ -295,6 +295,11 @@ public final class Server implements AutoCloseable {
         return host.candidacy().unfitness();
     }
 
+    /** The feature level that a table would get now. */
+    public int levelOfNewTables() {
+        return host.placement().membership().agreedLevel();
+    }
+
     public FileRoom fileRoom() {
         return fileRoom;
     }
