@@ -78,6 +78,11 @@ class DuplicateKeysTest {
         JsonNode reply = site.client.post("/v1/tables/large/commits", Map.of("request_id", "first", "files", files));
         assertThat(reply.path("unchecked_keys").asBoolean()).isTrue();
         assertThat(List.of("clean", "large")).allMatch(DuplicateKeysTest::inDoubt);
+        assertThat(identifierFields("large")).isEmpty();
+        site.shell.ok("export large exported");
+        assertThat(folder.resolve("exported/metadata/v1.metadata.json"))
+                .content()
+                .doesNotContain("identifier-field-ids");
 
         site.shell.ok("index create clean id");
         assertThat(site.shell.ok("index create large id").err())
@@ -94,6 +99,16 @@ class DuplicateKeysTest {
     }
 
     private static boolean inDoubt(String table) {
-        return site.info(table).uncheckedKeys();
+        boolean unchecked = site.info(table).uncheckedKeys();
+        if (!unchecked) {
+            assertThat(identifierFields(table)).hasSize(1);
+        }
+        return unchecked;
+    }
+
+    private static JsonNode identifierFields(String table) {
+        return site.client
+                .get("/iceberg/v1/namespaces/default/tables/" + table)
+                .at("/metadata/schemas/0/identifier-field-ids");
     }
 }

@@ -14,6 +14,7 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -138,7 +139,7 @@ public final class TableLoader {
                                     .placeholder(incremental, snapshot.equals(snapshots.getLast()))));
         }
         long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
-        JsonNode metadata = metadata(table.state().header(), updated, lineage.snapshots());
+        JsonNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
         byte[] json = Json.bytes(metadata);
         // Clients notice a change by this location, and only those that read manifests ever open it.
         return new Loaded(

@@ -28,6 +28,7 @@ import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -285,8 +286,12 @@ public final class IcebergCatalog {
     }
 
     private JsonNode importTable(Call call) {
-        ReportedCommit.Report report = importer.run(ImportRequest.of(call.json()), call.caller);
+        ImportRequest request = ImportRequest.of(call.json());
+        ReportedCommit.Report report = importer.run(request, call.caller);
         ObjectNode reply = Json.object().put("instant", report.instant());
+        if (server.findTable(request.table()).filter(DistinctKeys::areInDoubt).isPresent()) {
+            reply.put("unchecked_keys", true);
+        }
         return report.repeated() ? reply.put("repeated", true) : reply;
     }
 

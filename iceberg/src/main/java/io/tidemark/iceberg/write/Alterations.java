@@ -7,7 +7,9 @@ import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.change.ColumnAdded;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class Alterations {
     private Alterations() {}
 
-    static TableAltered of(TableHeader table, Updates updates) {
+    static TableAltered of(TableState state, Updates updates) {
+        TableHeader table = state.header();
         Map<String, String> set = new TreeMap<>(ServedProperties.storable(table, updates.set));
         Set<String> removed = new TreeSet<>(updates.removed);
         removed.forEach(name -> ServedProperties.checkRemovable(table, name));
         ColumnAdded columns = null;
         if (updates.schema != null) {
-            columns = addedColumns(table.schema(), updates.schema);
+            columns = addedColumns(
+                    table.schema(), DistinctKeys.headerForEngines(state).schema(), updates.schema);
             set.putAll(IcebergSchemas.commentsOf(updates.schema));
             table.properties().keySet().stream()
                     .filter(name -> name.startsWith(IcebergSchemas.COMMENT_PREFIX) && !set.containsKey(name))
@@ -34,7 +38,7 @@ final class Alterations {
         return new TableAltered(columns, set, List.copyOf(removed));
     }
 
-    private static @Nullable ColumnAdded addedColumns(Schema old, org.apache.iceberg.Schema requested) {
+    private static @Nullable ColumnAdded addedColumns(Schema old, Schema served, org.apache.iceberg.Schema requested) {
         List<Column> columns = IcebergSchemas.columnsOf(requested);
         int kept = old.columns().size();
         if (columns.size() < kept || !columns.subList(0, kept).equals(old.columns())) {
@@ -43,7 +47,7 @@ final class Alterations {
         }
         if (!requested
                 .identifierFieldIds()
-                .equals(IcebergSchemas.toIceberg(old, Map.of()).identifierFieldIds())) {
+                .equals(IcebergSchemas.toIceberg(served, Map.of()).identifierFieldIds())) {
             throw Updates.refuse("change the identifier fields", "a table's key is set when it is created");
         }
         List<Column> added = columns.subList(kept, columns.size());

@@ -157,7 +157,7 @@ public final class TableCommitter {
                         .filter(requirement -> append == null || !(requirement instanceof AssertRefSnapshotID))
                         .toList());
         checkIdentity(state.header(), updates);
-        TableAltered change = Alterations.of(state.header(), updates);
+        TableAltered change = Alterations.of(state, updates);
         boolean alters = change.columns() != null
                 || !change.set().isEmpty()
                 || !change.removed().isEmpty();
