@@ -2,6 +2,7 @@ package io.tidemark.iceberg.transfer;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
@@ -43,10 +44,10 @@ final class IcebergSource {
         this.io = new StoreFileIO(context.store(), path -> policy.check(IcebergPaths.toUri(path)));
     }
 
-    ForeignTable read(String source) {
+    ForeignTable read(String source, FileRoom room) {
         TableMetadata metadata = io.currentMetadata(IcebergPaths.of(context.store(), policy.check(source)));
         List<Column> columns = IcebergSchemas.columnsOf(metadata.schema());
-        List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler());
+        List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler(), room::require);
         return new ForeignTable(
                 Description.of(metadata.schema()),
                 metadata.lastColumnId(),

@@ -88,7 +88,7 @@ public final class Importer {
             if (request.upsert()) {
                 throw ErrorCode.INVALID.error("Cannot import an Iceberg table with upsert: its rows have no order");
             }
-            ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source()));
+            ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source(), room));
             room.require(foreign.files().size());
             return room.during(foreign.files().size(), () -> create(request, vacancy, foreign));
         }

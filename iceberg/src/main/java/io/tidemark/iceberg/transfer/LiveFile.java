@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
@@ -25,6 +26,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A data file of an Iceberg table's current snapshot, with all the deletes that apply to it. */
 record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
+    private static final int FILES_BETWEEN_CHECKS = 4096;
+
     /** A Puffin file holds many deletion vectors. */
     private record DeleteKey(String path, @Nullable Long offset) {
         static DeleteKey of(DeleteFile file) {
@@ -34,6 +37,16 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
 
     /** Oldest first, with statistics only of the columns whose values partitions hold. */
     static List<LiveFile> of(TableMetadata metadata, StoreFileIO io, ParquetFiles parquet, Scheduler scheduler) {
+        return of(metadata, io, parquet, scheduler, _ -> {});
+    }
+
+    /** @param requireRoom is told now and then how many files have been found, and may stop the search by throwing */
+    static List<LiveFile> of(
+            TableMetadata metadata,
+            StoreFileIO io,
+            ParquetFiles parquet,
+            Scheduler scheduler,
+            LongConsumer requireRoom) {
         List<FileScanTask> tasks = new ArrayList<>();
         TableScan scan = new BaseTable(new StaticTableOperations(metadata, io, null), "source").newScan();
         List<String> inPartitions = metadata.specs().stream()
@@ -43,7 +56,12 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
                 .toList();
         try (CloseableIterable<FileScanTask> plan =
                 (inPartitions.isEmpty() ? scan : scan.includeColumnStats(inPartitions)).planFiles()) {
-            plan.forEach(tasks::add);
+            for (FileScanTask task : plan) {
+                tasks.add(task);
+                if (tasks.size() % FILES_BETWEEN_CHECKS == 0) {
+                    requireRoom.accept(tasks.size());
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -98,7 +98,7 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 "files",
                 exchange.query("new_to")
                         .map(table -> new NewPartitions(context, server, imports).filesAt(place, table))
-                        .orElseGet(() -> imports.expand(context.store(), place)));
+                        .orElseGet(() -> new NewPartitions(context, server, imports).filesAt(place)));
     }
 
     private Views views() {

@@ -35,7 +35,13 @@ public final class LevelOptions {
             throw ErrorCode.INVALID.error("Invalid feature level " + level + ": this release has levels "
                     + FeatureLevel.LEAST + " to " + readable + ". Leave --feature-level out, or give one of those.");
         }
-        return new NodeHeader(scheduler.uniqueName().substring(0, 8), level, NodeHeader.ownRelease(), name, serverUrl);
+        return new NodeHeader(
+                scheduler.uniqueName().substring(0, 8),
+                level,
+                NodeHeader.ownRelease(),
+                name,
+                serverUrl,
+                Runtime.getRuntime().maxMemory());
     }
 
     public Roster roster(Scheduler scheduler, NodeHeader own) {

@@ -30,6 +30,7 @@ public final class Roster implements Membership {
     private volatile long reviewedNanos;
     private int storeLevel = FeatureLevel.LEAST;
     private volatile int agreedLevel = FeatureLevel.LEAST;
+    private volatile long smallestServerHeapBytes = Runtime.getRuntime().maxMemory();
     private volatile List<String> liveServers = List.of();
 
     /** @param levelDelay how long a silent node still holds the level down, and so how long a server listens before it raises it */
@@ -75,7 +76,17 @@ public final class Roster implements Membership {
                 .map(NodeHeader::serverUrl)
                 .toList();
         boolean listened = clock.since(listeningSinceNanos).compareTo(levelDelay) >= 0;
+        smallestServerHeapBytes = present().stream()
+                .map(Member::nodeHeader)
+                .filter(node -> node.serves() && node.heapBytes() > 0)
+                .mapToLong(NodeHeader::heapBytes)
+                .reduce(Runtime.getRuntime().maxMemory(), Math::min);
         agreedLevel = listened ? lowestLevelHeard() : Math.min(storeLevel, lowestLevelHeard());
+    }
+
+    @Override
+    public long smallestServerHeapBytes() {
+        return smallestServerHeapBytes;
     }
 
     private int lowestLevelHeard() {

@@ -11,12 +11,20 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
-    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 3, "0.4.0", "wörker, one", "");
-    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 4, "0.5.0", "other", "http://other");
+    private static final NodeHeader OLD_WORKER = new NodeHeader("a", 3, "0.4.0", "wörker, one", "", 0);
+    private static final NodeHeader NEW_SERVER = new NodeHeader("b", 4, "0.5.0", "other", "http://other", 0);
 
     private long seconds;
     private final Roster roster =
-            new Roster(new Clock(), new NodeHeader("c", 4, "0.5.0", "own", "http://own"), 4, Duration.ofSeconds(60));
+            new Roster(new Clock(), new NodeHeader("c", 4, "0.5.0", "own", "http://own", 0), 4, Duration.ofSeconds(60));
+
+    @Test
+    void theSmallestHeapIsThatOfAServer() {
+        roster.heard(new NodeHeader("w", 4, "0.5.0", "worker", "", 1000).toHeader());
+        roster.heard("o,3,0.4.0,older,http%3A%2F%2Folder");
+        roster.heard(new NodeHeader("s", 4, "0.5.0", "small", "http://small", 2000).toHeader());
+        assertThat(roster.smallestServerHeapBytes()).isEqualTo(2000);
+    }
 
     @Test
     void theLevelWaitsForEveryNodeThatWasHeardLately() {
@@ -38,7 +46,7 @@ class RosterTest {
         roster.startAt(4);
         assertThat(roster.agreedLevel()).isEqualTo(4);
 
-        roster.heard(new NodeHeader("d", 1, "0.4.0", "held at level 1", "").toHeader());
+        roster.heard(new NodeHeader("d", 1, "0.4.0", "held at level 1", "", 0).toHeader());
         assertThat(roster.agreedLevel()).isEqualTo(3);
     }
 
