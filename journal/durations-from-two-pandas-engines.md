@@ -8,7 +8,7 @@
 
 **Fix.** In a file of fastparquet's, a time of day counts as a duration. The outline says so, which every route reads.
 
-fastparquet 2025.12 stores `timedelta64[s]` and `[ms]` unconverted, and still calls them microseconds. We thought of taking the unit from pandas' note. But pyarrow and fastparquet itself read such a file as microseconds, so we do too.
+fastparquet 2025.12 stores `timedelta64[s]` and `[ms]` unconverted, and still calls them microseconds. We thought of taking the unit from pandas' note. But pyarrow and fastparquet itself read such a file as microseconds, so we did too. That let one second be 1 beside 1000000, and pandas 3 cannot read such a file back at all. The note now gives the unit.
 
 **Cost.** None.
 

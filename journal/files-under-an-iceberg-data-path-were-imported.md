@@ -14,6 +14,6 @@
 | Go by the footer's `iceberg.schema` | Only Java writes it, and a file that someone copied out and renamed has it too. |
 
 **Cost.** Such files are refused even if all are live, or if they are copies that kept their names. Their metadata file or `tidemark write` takes them. An import of files with such names lists `metadata/` once more.
-Files that another writer names in its own way, as Trino does, are still taken.
+Trino's names, which begin with a query's id, were added later. Files that another writer names in its own way are still taken: a bare UUID is too common a name to refuse.
 
 **Test.** `ImportedValuesTest.aFileThatIcebergWroteAwayFromItsMetadataIsNotImported`.

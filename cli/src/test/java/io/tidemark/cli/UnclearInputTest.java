@@ -147,6 +147,29 @@ class UnclearInputTest {
     }
 
     @Test
+    void secondsOfFastparquetAreNotTakenForItsMicroseconds() throws IOException {
+        copy("durations-fastparquet.parquet");
+        copy("durations-fastparquet-s.parquet");
+        shell.ok("import coarse lake/durations-fastparquet-s.parquet");
+        shell.fails(ExitCode.INVALID, "import coarse lake/durations-fastparquet.parquet", "microseconds", "in seconds");
+    }
+
+    @Test
+    void emptyListsAndNullsFitAnyNestedType() throws IOException {
+        Path typed = save(
+                "nested/b",
+                "id:long legs:list<struct<km:int>> home:struct<town:string>",
+                "{\"id\": 3, \"legs\": [{\"km\": 5}]}");
+        copy("empty-lists.parquet");
+        Files.copy(site.lake.resolve("empty-lists.parquet"), typed.resolveSibling("a.parquet"));
+        shell.ok("import nested lake/nested");
+        shell.ok("write nested lake/empty-lists.parquet");
+        shell.ok("compact nested --purge");
+        assertThat(shell.rows("scan nested"))
+                .containsExactly("1,[],", "1,[],", "2,,", "2,,", "3,\"[{\"\"km\"\":5}]\",");
+    }
+
+    @Test
     void aNewLevelOfFoldersIsRefusedAlsoAfterACompaction() throws IOException {
         save("site=1/levels/env=prod/day=1/a", "id:long", "{\"id\": 1}");
         save("site=1/levels/env=prod/day=2/a", "id:long", "{\"id\": 2}");

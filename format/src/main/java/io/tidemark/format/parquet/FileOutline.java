@@ -44,6 +44,7 @@ public record FileOutline(
         // fastparquet writes no times of day, and gives their type to durations.
         if (writer.startsWith("fastparquet")) {
             units.putAll(TimesOfDay.unitsOf(fields));
+            PandasNote.coarseDurations(metadata).forEach(units::replace);
         }
         units.keySet().removeIf(field -> !liesIn(filled, field));
         return new FileOutline(
@@ -55,7 +56,7 @@ public record FileOutline(
                         .filter(FileOutline::hasNoTableType)
                         .map(SchemaElement::getName)
                         .toList(),
-                PandasPartitions.of(metadata));
+                PandasNote.partitions(metadata));
     }
 
     private static boolean mayHoldValue(ColumnMetaData chunk) {

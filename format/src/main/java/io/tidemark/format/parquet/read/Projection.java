@@ -8,6 +8,7 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.FileField.Shape;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
@@ -162,10 +163,13 @@ public final class Projection {
     private FieldReader readerOf(Column column, FileField field, String name, boolean neverNull) {
         Type type = column.type();
         int first = sources.size();
-        if (field.shape() != shape(type)) {
+        // A data frame gives no type to a field that holds only nulls, or to the elements of empty lists.
+        boolean untyped =
+                field.shape() == Shape.FLAT && field.firstLeaf().meaning().kind() == Meaning.Kind.ALWAYS_NULL;
+        if (field.shape() != shape(type) && !untyped) {
             throw wrongType(column, field, name);
         }
-        if (!type.nested()) {
+        if (field.shape() == Shape.FLAT) {
             Leaf leaf = field.firstLeaf();
             Conversion conversion = Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
             if (conversion == null) {
