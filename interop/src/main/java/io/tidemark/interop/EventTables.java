@@ -5,6 +5,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.interop.source.SourceFiles;
 import io.tidemark.store.Stores;
 import java.io.IOException;
@@ -80,7 +81,7 @@ public final class EventTables {
                         "table",
                         "own",
                         "source",
-                        Path.of(metadata).toUri().toString(),
+                        IcebergPaths.toUri(StockClients.importable(plain)),
                         "format",
                         "iceberg",
                         "properties",

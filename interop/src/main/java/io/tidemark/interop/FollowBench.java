@@ -35,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
@@ -150,8 +149,7 @@ final class FollowBench implements Callable<Integer> {
 
     private void compareBuilds(TidemarkClient client, Table followed, ParcelSource source) {
         if (builds > 0) {
-            String metadata =
-                    ((HasTableOperations) source.table()).operations().current().metadataFileLocation();
+            String metadata = StockClients.importable(source.table());
             client.post("/iceberg/imports", Map.of("table", "imported", "source", metadata, "format", "iceberg"));
             for (int i = 0; i < builds; i++) {
                 for (Table table : List.of(client.table("imported"), followed)) {

@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.rest.RESTCatalog;
 
 /** Iceberg's Java client, as an ingest job would use it. */
@@ -32,6 +34,14 @@ public final class StockClients {
         RESTCatalog catalog = new RESTCatalog();
         catalog.initialize(name, all);
         return catalog;
+    }
+
+    /** The location of metadata that an import accepts. The caller must keep the table's maintenance from running. */
+    public static String importable(Table table) {
+        table.updateProperties().set(TableProperties.GC_ENABLED, "false").commit();
+        String metadata = ((HasTableOperations) table).operations().current().metadataFileLocation();
+        table.updateProperties().remove(TableProperties.GC_ENABLED).commit();
+        return metadata;
     }
 
     /** Writes a data file where the table wants it. It is not committed. */

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.StaticTableOperations;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,24 @@ class ExportTest {
             assertThatThrownBy(() -> export(cluster)).hasMessageContaining(name);
             assertThatThrownBy(() -> cluster.command("export", "payments", next(), "--in-place"))
                     .hasMessageContaining(name);
+        }
+    }
+
+    @Test
+    void anExportInPlaceHasItsOwnCopiesOfTheFilesThatTheClusterDeletes() throws Exception {
+        try (TestCluster cluster = new TestCluster(folder, "cluster", options -> options.servers(1))) {
+            Table table = cluster.client.createTable(
+                    "own", List.of(new ColumnDefinition("id", "long", true)), List.of(), null);
+            table.writer().write("row", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
+            String place = next();
+            cluster.command("export", "own", place, "--in-place");
+            StaticTableOperations exported =
+                    new StaticTableOperations(place + "/metadata/v1.metadata.json", new LocalFileIO());
+            try (var tasks = new BaseTable(exported, "exported").newScan().planFiles()) {
+                assertThat(tasks)
+                        .singleElement()
+                        .satisfies(task -> assertThat(task.file().location()).contains(place));
+            }
         }
     }
 

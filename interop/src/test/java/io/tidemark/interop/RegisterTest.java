@@ -74,6 +74,13 @@ class RegisterTest extends WithJavaCatalog {
     }
 
     @Test
+    void aTableWhoseMaintenanceMayDeleteItsFilesIsRefused() {
+        assertThatThrownBy(() -> registerAsItIs("maintained", source("maintained")))
+                .hasMessageContainingAll("gc.enabled=false", "tidemark follow");
+        assertThat(cluster.client.tableNames()).doesNotContain("maintained");
+    }
+
+    @Test
     void equalityDeletesAreRefused() {
         Table source = source("equality");
         source.newAppend()
@@ -112,6 +119,11 @@ class RegisterTest extends WithJavaCatalog {
     }
 
     private static void register(String name, Table source) {
+        source.updateProperties().set(TableProperties.GC_ENABLED, "false").commit();
+        registerAsItIs(name, source);
+    }
+
+    private static void registerAsItIs(String name, Table source) {
         String path = source.location() + "/metadata/current.metadata.json";
         TableMetadataParser.overwrite(
                 ((BaseTable) source).operations().current(), new LocalFileIO().newOutputFile(path));

@@ -219,6 +219,7 @@ class SparkTest {
                 .isNotEmpty();
         List<List<String>> rows = spark.sql("SELECT * FROM " + source).rows();
 
+        spark.sql("ALTER TABLE " + source + " SET TBLPROPERTIES ('gc.enabled' = 'false')");
         cluster.command("import", name, folder.resolve("lake/db/old" + version).toString(), "--key", "id");
         assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(rows);
         Table table = cluster.client.table(name);
@@ -238,6 +239,7 @@ class SparkTest {
         assertThat(cluster.scan(name)).containsExactlyInAnyOrderElementsOf(left);
         table.clean(Duration.ZERO);
         table.drop();
+        assertRows("SELECT * FROM lake.db.linked" + version, left);
         assertRows("SELECT * FROM lake.db.left" + version, left);
         spark.sql("DELETE FROM lake.db.left" + version + " WHERE id > 1");
         assertRows("SELECT renamed FROM lake.db.left" + version, List.of(List.of("v0"), List.of("upserted")));

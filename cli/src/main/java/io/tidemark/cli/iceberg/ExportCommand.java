@@ -40,7 +40,7 @@ public final class ExportCommand extends TableBoundCommand {
     @Option(
             names = "--in-place",
             description =
-                    "Write only metadata and deletes, and name the data files where they are. Stop the cluster within the table's retention, or it will delete those that it has compacted.")
+                    "Name imported and registered files where they are, and copy only those in the cluster's store.")
     private boolean inPlace;
 
     @Override

@@ -17,7 +17,7 @@ import org.apache.iceberg.util.JsonUtil;
  * What the timeline knows of a snapshot's files, which an export holds against what it reads. Manifests have no
  * checksums, and Avro takes a file that was cut short for one that ends there.
  *
- * @param served the metadata for an export. That of a server of 0.3.0 has only the files' paths and ETags.
+ * @param served the metadata for an export.
  */
 public record ExportInventory(JsonNode served) {
     static final String FIELD = "tidemark-files";
@@ -26,6 +26,7 @@ public record ExportInventory(JsonNode served) {
     private static final String FOOTER_CHECKSUM = "footer-checksum";
     private static final String BINDING = "binding";
     private static final String DIGEST = "digest";
+    private static final String OUTSIDE = "outside-store";
     private static final String PATH_VALUES = "path-values";
 
     static ObjectNode entry(ParquetSource committed, long deadRows, boolean withBinding) {
@@ -37,7 +38,13 @@ public record ExportInventory(JsonNode served) {
         committed.binding().constants().forEach((id, text) -> values.put(id.toString(), text));
         return entry.put(DEAD_ROWS, deadRows)
                 .put(FOOTER_CHECKSUM, committed.footerChecksum())
-                .put(DIGEST, committed.digest());
+                .put(DIGEST, committed.digest())
+                .put(OUTSIDE, committed.outsideStore());
+    }
+
+    /** Whether the file is known to be one that the cluster never deletes. */
+    public boolean outlastsTheTable(String path) {
+        return entryOf(path).path(OUTSIDE).asBoolean();
     }
 
     /** @param deadRows by the path of each data file that the list's manifests name */

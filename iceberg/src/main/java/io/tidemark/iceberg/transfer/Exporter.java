@@ -23,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -55,7 +56,7 @@ public final class Exporter {
 
     /**
      * @param served the catalog's metadata, with manifests
-     * @param copyData if false, the export names data files that the cluster deletes once it has compacted them
+     * @param copyData if false, only the cluster's own files are copied, since it deletes those once it has compacted them
      */
     public Exported export(JsonNode served, boolean copyData) {
         String location = IcebergPaths.of(target, "");
@@ -77,10 +78,12 @@ public final class Exporter {
                                     file -> file.data().location(),
                                     file -> file.deleted().getLongCardinality())));
         }
+        Predicate<LiveFile> inPlace =
+                file -> !copyData && inventory.outlastsTheTable(file.data().location());
         List<List<Manifest.Entry>> entries =
                 scheduler.map(IntStream.range(0, files.size()).boxed().toList(), PARALLEL_COPIES, i -> {
                     LiveFile file = files.get(i);
-                    if (copyData) {
+                    if (!inPlace.test(file)) {
                         return file.deleted().getLongCardinality()
                                         == file.data().recordCount()
                                 ? List.of()
@@ -107,7 +110,13 @@ public final class Exporter {
         String uuid = ServedProperties.uuidOf(scheduler.uniqueName());
         target.put(
                 "metadata/v1.metadata.json",
-                Json.bytes(MetadataJson.of(uuid, location, view, properties(metadata, copyData), now, snapshot)));
+                Json.bytes(MetadataJson.of(
+                        uuid,
+                        location,
+                        view,
+                        properties(metadata, files.stream().noneMatch(inPlace)),
+                        now,
+                        snapshot)));
         target.put("metadata/version-hint.text", "1".getBytes(StandardCharsets.UTF_8));
         long rows = files.stream()
                 .mapToLong(file -> file.data().recordCount() - file.deleted().getLongCardinality())

@@ -12,6 +12,7 @@ import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import java.nio.ByteBuffer;
@@ -46,12 +47,28 @@ final class IcebergSource {
 
     ForeignTable read(String source, FileRoom room) {
         TableMetadata metadata = io.currentMetadata(IcebergPaths.of(context.store(), policy.check(source)));
+        requireKeptFiles(source, metadata);
         List<Column> columns = IcebergSchemas.columnsOf(metadata.schema());
         List<LiveFile> files = LiveFile.of(metadata, io, context.parquet(), context.scheduler(), room::require);
         return new ForeignTable(
                 Description.of(metadata.schema()),
                 metadata.lastColumnId(),
                 context.scheduler().map(files, Importer.PARALLEL_READS, file -> describe(metadata, columns, file)));
+    }
+
+    /** An import copies nothing, so it loses every file that the source deletes. */
+    private static void requireKeptFiles(String source, TableMetadata metadata) {
+        if (metadata.properties().containsKey(ServedProperties.RETAIN_SECONDS)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot import " + source
+                            + ": it describes a table of a Tidemark cluster, which deletes the files that it has compacted. Export that table first.");
+        }
+        if (metadata.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot import " + source
+                            + ": its own maintenance would delete files that the import needs. Set its table property"
+                            + " gc.enabled=false and import the metadata that has it, or use `tidemark follow` while it stays in use.");
+        }
     }
 
     private ForeignTable.File describe(TableMetadata metadata, List<Column> columns, LiveFile file) {
