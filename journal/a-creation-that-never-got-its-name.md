@@ -6,10 +6,13 @@
 
 **Cause.** `StagedTables` forgot every creation that had a log, and a table with no name has nobody to drop it.
 
-**Fix.** The entry stays, so purges name the folder. After the day, a server drops the table once another live table has the name. That proves that the creation's claim of the name can no longer succeed.
+**First fix.** The entry stayed, so purges named the folder, and after the day a server dropped the table once another live table had the name. While the name was free the rows stayed for good, because a stalled server
+might still claim the name and acknowledge the commit.
 
-**Still open** (`known-bugs/operator/64`). While the name is free, a stalled server may still claim it and acknowledge the commit, and a drop could then take acknowledged rows. Shutting it out needs a false entry in the catalog, which risks more than the rows cost.
+**Fix.** After the day, a server fills the name's next generation with a table that is born dropped, and only then drops the unnamed one. The one conditional put decides between the two servers.
+We had feared that false entry. It costs little: the name's next drop is challenged, and a creation that began in the same moment gets `exists` once. A mark that the creator checks after its claim was no option, since others can commit as soon as the name is claimed.
+Imports get an entry too, because the log of one that was killed holds the values of its paths.
 
-**Cost.** Each server reads the log of such a table every five minutes.
+**Cost.** One more put for each import.
 
-**Test.** `StagedTablesTest.aLaterTableIsStillToldOfACommitThatNeverGotItsName`, `EarlierTablesTest`, and `known-bugs/operator/64 --rerun` by hand.
+**Test.** `StagedTablesTest.aLaterTableIsStillToldOfACommitThatNeverGotItsName` and `EarlierTablesTest`.

@@ -322,14 +322,34 @@ class JavaWriteTest extends WithJavaCatalog {
     }
 
     @Test
-    void aDropWithoutAPurgeKeepsTheFiles() {
+    void aDropWithoutAPurgeKeepsTheRowsForTheirPeriod() {
         Table table = create("kept", Map.of());
         table.newAppend().appendFile(file(table, 1, "a")).commit();
         catalog.dropTable(name("kept"), false);
         // Taking the name again finishes whatever the drop deletes.
         create("kept", Map.of());
-        assertThat(filesIn(table, "data")).hasSize(1);
+        String id =
+                cluster.client.get("/v1/tables/kept/dropped").at("/tables/0/id").asText();
+        assertThat(cluster.client.get("/v1/tables/kept/dropped/rows?id=" + id).get("rows"))
+                .hasSize(1);
         assertThat(cluster.scan("kept")).isEmpty();
+
+        Table brief = create("brief", Map.of("tidemark.erase-seconds", "0"));
+        brief.newAppend().appendFile(file(brief, 1, "a")).commit();
+        catalog.dropTable(name("brief"), false);
+        create("brief", Map.of());
+        assertThat(filesIn(brief, "copies")).isEmpty();
+    }
+
+    @Test
+    void theClientAnswersTheChallengesOfANameThatWasDroppedBefore() throws Exception {
+        create("reused", Map.of());
+        catalog.dropTable(name("reused"));
+        catalog.buildTable(name("reused"), SCHEMA).createTransaction().commitTransaction();
+        try (RESTCatalog other = StockClients.connect(cluster.url(1), Map.of())) {
+            assertThat(other.dropTable(name("reused"))).isTrue();
+        }
+        assertThat(catalog.tableExists(name("reused"))).isFalse();
     }
 
     @Test

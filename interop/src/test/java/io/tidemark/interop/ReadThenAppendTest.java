@@ -19,9 +19,11 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A client of Iceberg Java appends after it has scanned the table, while another writer commits. */
+@Tag("slow")
 class ReadThenAppendTest extends WithJavaCatalog {
     private static final Schema SCHEMA = new Schema(
             Types.NestedField.optional(1, "id", Types.IntegerType.get()),

@@ -227,7 +227,7 @@ public final class Node implements AutoCloseable {
                     () -> serving.repeat(
                             "Cleaning staged tables",
                             StagedTables.BETWEEN_ROUNDS,
-                            () -> staged.round().forEach(server::dropIfNameIsTaken)));
+                            () -> staged.round().forEach(server::dropUnnamed)));
             onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;

@@ -155,6 +155,22 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void aLateCommitOfFilesAddsNoRowToALaterTableWithNoKey() throws IOException {
+        table.write("n\n1\n");
+        Path file = Files.write(
+                cluster.lake().resolve("a.parquet"),
+                table.with("Accept", Api.PARQUET).get("/rows").response().body());
+        String load = "{'request_id': 'a', 'files': ['" + file.toUri() + "']}";
+        Api plain = api.createTable("plain", "", "n int");
+        plain.post("/commits", load).ok();
+        plain.delete("").ok();
+        api.createTable("plain", "", "n int").write("n\n2\n");
+
+        assertThat(plain.post("/commits", load).invalid()).contains("late copy");
+        assertThat(plain.get("/rows").column("n")).containsExactly("2");
+    }
+
+    @Test
     void aRetryIsNoLateCopyIfItsFirstCopyWasLetIn() throws IOException {
         table.write("n\n1\n");
         Path file = Files.write(

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Dropped tables whose rows stay for a while. A drop that gives only a name may be a late copy of an earlier drop of that
- * name, and no server can tell that from a new request.
+ * Dropped tables whose rows stay for a while. An Iceberg client asks for that by a drop with no purge. And a drop that gives
+ * only a name may be a late copy of an earlier drop of that name.
  *
  * <pre>
  * catalog/@kept/NAME/ID-MILLIS   the table stays for its period, which ends at that time or later

@@ -22,6 +22,7 @@ import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;
 import io.tidemark.iceberg.transfer.ImportRequest;
 import io.tidemark.iceberg.transfer.Importer;
+import io.tidemark.iceberg.write.Challenges;
 import io.tidemark.iceberg.write.Cookies;
 import io.tidemark.iceberg.write.Handle;
 import io.tidemark.iceberg.write.Sender;
@@ -161,6 +162,18 @@ public final class IcebergCatalog {
             byte[] body,
             Caller caller,
             LongConsumer memory) {
+        Reply reply = answer(method, path, query, headers, body, caller, memory);
+        return Cookies.of(headers).areReturned() || reply.setsCookie() ? reply : reply.withCookie(Cookies.FIRST);
+    }
+
+    private Reply answer(
+            String method,
+            String path,
+            Map<String, String> query,
+            Map<String, String> headers,
+            byte[] body,
+            Caller caller,
+            LongConsumer memory) {
         try {
             Call call = new Call(
                     path,
@@ -178,6 +191,8 @@ public final class IcebergCatalog {
                 case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call.json()));
                 default -> route(method, path, call);
             };
+        } catch (Challenges.Unconfirmed e) {
+            return Reply.repeatWith(e.cookie(), e.getMessage(), headers);
         } catch (TidemarkException e) {
             return Reply.error(e);
         }
@@ -232,7 +247,7 @@ public final class IcebergCatalog {
                                 call.dialect,
                                 call.headers,
                                 call.body,
-                                call.caller,
+                                challenges(call),
                                 call.memory)))
                 .orElseGet(() -> unsupported(method, path));
     }
@@ -271,8 +286,10 @@ public final class IcebergCatalog {
     private Reply createTable(Call call) {
         JsonNode request = call.json();
         TableHeader header = committer.define(call.named().table(), request);
-        FreeName vacancy = server.vacancy(header.name(), call.caller);
-        if (request.path("stage-create").asBoolean()) {
+        // A staged creation is challenged at its commit.
+        boolean staged = request.path("stage-create").asBoolean();
+        FreeName vacancy = server.vacancy(header.name(), staged ? call.caller::waiting : call.caller);
+        if (staged) {
             return loaded(loader.metadata(header, 0, List.of()), null, call.client);
         }
         server.createTable(vacancy, header, List.of());
@@ -348,11 +365,13 @@ public final class IcebergCatalog {
 
     private Reply dropTable(Call call) {
         TableState table = server.tableToDrop(call.table());
-        server.dropTable(
-                table,
-                table.following() == null && !Boolean.parseBoolean(call.query.get("purgeRequested")),
-                call.caller);
-        return Reply.NO_CONTENT;
+        server.dropTable(table, !Boolean.parseBoolean(call.query.get("purgeRequested")), call.caller);
+        challenges(call).noteDrop(table.name());
+        return Reply.NO_CONTENT.withCookie(Cookies.FIRST);
+    }
+
+    private Challenges challenges(Call call) {
+        return new Challenges(context, Cookies.of(call.headers), call.caller);
     }
 
     /** The change stands even if this fails, so the client must not be told that it was refused. */

@@ -9,12 +9,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** An HTTP response. Its body is JSON, or empty. */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reply(int status, Map<String, String> headers, byte[] body) {
     static final Reply NO_CONTENT = new Reply(204, Map.of(), new byte[0]);
 
+    private static final String SET_COOKIE = "Set-Cookie";
     private static final Pattern PLANNING = Pattern.compile("/namespaces/[^/]+/tables/[^/]+/(plan|tasks)$");
     private static final Map<String, String> JSON = Map.of("Content-Type", "application/json");
 
@@ -22,9 +24,21 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
         return new Reply(200, JSON, Json.bytes(body));
     }
 
+    /** PyIceberg repeats a request only after a 419, and every release of Iceberg Java does after a 429. */
+    static Reply repeatWith(String cookie, String message, Map<String, String> requestHeaders) {
+        boolean python = Stream.of("user-agent", "x-client-version")
+                .anyMatch(name -> requestHeaders.getOrDefault(name, "").startsWith("PyIceberg"));
+        Reply reply = error(python ? 419 : 429, "RESTException", message);
+        return new Reply(reply.status, Map.of("Retry-After", "1"), reply.body).withCookie(cookie);
+    }
+
+    boolean setsCookie() {
+        return headers.containsKey(SET_COOKIE);
+    }
+
     Reply withCookie(String cookie) {
         Map<String, String> all = new HashMap<>(headers);
-        all.put("Set-Cookie", cookie);
+        all.put(SET_COOKIE, cookie);
         return new Reply(status, all, body);
     }
 

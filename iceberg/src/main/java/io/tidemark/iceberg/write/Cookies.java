@@ -6,8 +6,17 @@ import java.util.Optional;
 
 /** Those of one request. Iceberg Java and PyIceberg both return the cookies that they are given. */
 public record Cookies(String header) {
+    static final String PREFIX = "tidemark-";
+
+    /** For a client that has none yet, so that its later requests show whether it returns them. */
+    public static final String FIRST = PREFIX + "client=1; Path=/";
+
     public static Cookies of(Map<String, String> headers) {
         return new Cookies(headers.getOrDefault("cookie", ""));
+    }
+
+    public boolean areReturned() {
+        return header.contains(PREFIX);
     }
 
     Optional<String> get(String name) {

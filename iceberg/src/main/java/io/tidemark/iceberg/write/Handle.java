@@ -2,7 +2,6 @@ package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.iceberg.metadata.ServedProperties;
-import io.tidemark.timeline.state.TableState;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param readAt the instant of the metadata that it last planned a scan from, unless it has committed or opened the table since
  */
 public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
-    private static final String COOKIE = "tidemark-table";
+    private static final String COOKIE = Cookies.PREFIX + "table";
     private static final Pattern FORM = Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})(?:\\.([0-9]{1,18}))?");
 
     public static Optional<Handle> in(Cookies cookies) {
@@ -54,7 +53,7 @@ public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
         return COOKIE + "=" + uuid + "." + loadedAt + (readAt == null ? "" : "." + readAt) + "; Path=" + tablePath;
     }
 
-    boolean isOf(TableState table) {
-        return uuid.equals(ServedProperties.uuidOf(table.id()));
+    boolean isOf(String tableId) {
+        return uuid.equals(ServedProperties.uuidOf(tableId));
     }
 }

@@ -14,6 +14,6 @@ public record Sender(Caller caller, @Nullable Handle handle, boolean onlyWrites,
     /** The instant of a read that its commit may rest on. */
     @Nullable
     Long readOf(TableState table) {
-        return handle != null && handle.isOf(table) ? handle.readAt() : null;
+        return handle != null && handle.isOf(table.id()) ? handle.readAt() : null;
     }
 }

@@ -15,7 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
-/** The way back to the rows of a table that a late copy of a drop took. */
+/** The way back to the rows of a table that was dropped with no purge, or by a late copy of a drop. */
 record DroppedRoutes(DropsByName drops, Scheduler scheduler) {
     List<Route> routes() {
         return List.of(

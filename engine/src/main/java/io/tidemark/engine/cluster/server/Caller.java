@@ -24,6 +24,15 @@ public interface Caller {
         return Optional.empty();
     }
 
+    /**
+     * The request gives only a name, and may be a late copy of a drop that meant an earlier table of it. A caller that can be
+     * asked throws unless it has seen this one.
+     */
+    default void confirmDrop(String name, String tableId) {}
+
+    /** As {@link #confirmDrop}, for a creation of a name that has had so many tables. */
+    default void confirmCreation(String name, int generation) {}
+
     /** Call it after reading what the change is bound to, never before. */
     default void checkWaiting() {
         if (!waiting()) {

@@ -50,13 +50,18 @@ public final class DropsByName {
         }
     }
 
-    void keepIfInDoubt(TableState table) {
+    /** Call it before the drop. A proxy that repeats a request with its cookies can still confirm a late one, so doubt keeps the rows too. */
+    void admit(TableState table, boolean keepRows, Caller caller) {
         boolean hadForerunner = host.liveNames()
                 .catalog()
                 .latest(table.name())
                 .filter(entry -> entry.tableId().equals(table.id()) && entry.generation() > 0)
                 .isPresent();
-        if (table.following() == null && (hadForerunner || kept.wasMissed(table.name()))) {
+        boolean inDoubt = hadForerunner || kept.wasMissed(table.name());
+        if (inDoubt) {
+            caller.confirmDrop(table.name(), table.id());
+        }
+        if (table.following() == null && (inDoubt || keepRows)) {
             kept.keep(table, host.node().scheduler().nowMillis());
         }
     }
@@ -96,7 +101,7 @@ public final class DropsByName {
         return Names.valid(name) ? kept.named(name) : List.of();
     }
 
-    /** The drop may have failed, and a server of an older release empties a dropped table at once. */
+    /** The drop may have failed. */
     private Optional<TableState> stateOf(String id) {
         return Optional.of(tables.hosted(id).timeline().fresh().state())
                 .filter(state -> state.header().dropped() && !Committed.neverWritten(state));

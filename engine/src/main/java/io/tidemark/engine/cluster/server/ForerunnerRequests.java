@@ -23,7 +23,7 @@ import org.pcollections.TreePMap;
 
 /**
  * The request ids of a dropped table, which outlive it by a day or two. A commit of files names no table, so a late copy of one could
- * replace rows in the next table of the name.
+ * add or replace rows in the next table of the name.
  *
  * <pre>catalog/@requests/NAME/ID-INSTANT-MILLIS = envelope("TMFR", 1, smile(ledger)), kept at least until that time
  * catalog/@requests/NAME/ID-DIGEST.verdict-MILLIS = envelope("TMFV", 1, 1 if the table of this id lets that request in, else 0)</pre>
@@ -40,7 +40,7 @@ record ForerunnerRequests(NodeContext node) {
 
     private record Key(TablePaths origin) implements CacheKey {}
 
-    /** Call it before the drop, which an older server may empty at once, and after it, for the commits in between. */
+    /** Call it before the drop, since a new table may follow at once, and after it, for the commits in between. */
     void save(TableState table) {
         Ledger ledger = table.ledger();
         String prefix = prefix(table) + table.instant() + "-";
@@ -83,9 +83,6 @@ record ForerunnerRequests(NodeContext node) {
 
     /** A job that loads the new table as it did the old one passes: it writes first, or has reused another id already. */
     void refuseLateCopy(HostedTable table, String requestId) {
-        if (!table.known().schema().keyed()) {
-            return;
-        }
         List<Saved> earlier = before(table.known());
         OptionalLong knownUntil = earlier.stream()
                 .filter(saved -> knows(saved.ledger(), requestId))
@@ -103,7 +100,7 @@ record ForerunnerRequests(NodeContext node) {
                 && !letsIn(now, requestId, knownUntil.getAsLong())) {
             throw ErrorCode.INVALID.error(
                     "Invalid request_id '" + requestId + "': a dropped table of this name committed it, so this may be"
-                            + " a late copy that would replace newer rows. If it is not, give another id or send Tidemark-Seen.");
+                            + " a late copy that would bring old rows back. If it is not, give another id or send Tidemark-Seen.");
         }
     }
 

@@ -13,6 +13,9 @@ record RepeatedCreations(Host host, HostedTables tables) {
         if (madeBy(name, caller).isPresent()) {
             throw ErrorCode.EXISTS.error("This request has already made table '" + name + "'");
         }
+        if (vacancy.generation() > 0) {
+            caller.confirmCreation(name, vacancy.generation());
+        }
         return new FreeName(vacancy.generation(), idEnding(caller).orElse(""));
     }
 

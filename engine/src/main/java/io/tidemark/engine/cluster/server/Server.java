@@ -266,11 +266,11 @@ public final class Server implements AutoCloseable {
         return dropsByName;
     }
 
-    /** @param keepFiles leaves the table's objects on the store */
-    public void dropTable(TableState table, boolean keepFiles, Caller caller) {
-        dropsByName.keepIfInDoubt(table);
+    /** @param keepRows for a while, as {@link DropsByName#kept} lists them */
+    public void dropTable(TableState table, boolean keepRows, Caller caller) {
+        dropsByName.admit(table, keepRows, caller);
         forerunners.save(table);
-        tables.hosted(table.id()).drop(new DropTable(keepFiles), table, caller);
+        tables.hosted(table.id()).drop(new DropTable(), table, caller);
     }
 
     /** For a caller that has named the table by its id. It is void if the table was altered after the instant. */
@@ -279,15 +279,9 @@ public final class Server implements AutoCloseable {
         tables.hosted(table.id()).drop(new DropTable().asOf(() -> seen), table, caller);
     }
 
-    /** For a table that never got its name. While the name is free, a stalled server may still give it. */
-    public void dropIfNameIsTaken(TableState unnamed) {
-        host.lifetime().attempt("Dropping the unnamed table " + unnamed.id(), () -> {
-            if (findTable(unnamed.name())
-                    .filter(other -> !other.id().equals(unnamed.id()))
-                    .isPresent()) {
-                tables.hosted(unnamed.id()).drop(false);
-            }
-        });
+    /** For a table whose creation was cut short before it got its name. */
+    public void dropUnnamed(TableState unnamed) {
+        host.lifetime().attempt("Dropping the unnamed table " + unnamed.id(), () -> maker.giveUp(unnamed));
     }
 
     /** Why this server has stood down, if it has. */

@@ -2,12 +2,15 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -29,6 +32,9 @@ record TableMaker(Host host, HostedTables tables) {
         // An Iceberg client brings the id that it was given, and may bring it twice.
         if (log.started()) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
+        }
+        if (!first.isEmpty()) {
+            new StagedTables(host.node().store(), host.node().scheduler()).add(header.id(), name);
         }
         long now = host.node().scheduler().nowMillis();
         TableState empty = log.create(withFeatures(InputProperties.forNewTable(header)), now)
@@ -60,6 +66,32 @@ record TableMaker(Host host, HostedTables tables) {
     private TableHeader withFeatures(TableHeader header) {
         return SnapshotIds.derivedFrom(
                 0, header.atLevel(host.placement().membership().agreedLevel()));
+    }
+
+    /** A stalled server may still give the table its name, so the catalog decides between that and the drop. */
+    void giveUp(TableState unnamed) {
+        String name = unnamed.name();
+        Catalog catalog = host.liveNames().catalog();
+        boolean shutOut;
+        try {
+            int generation = vacancy(name, Caller.PRESENT).generation();
+            String id = host.node().scheduler().uniqueName();
+            host.logOf(id)
+                    .create(
+                            new TableHeader(id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true),
+                            host.node().scheduler().nowMillis());
+            shutOut = catalog.claim(new Catalog.Entry(name, generation, id));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.EXISTS) {
+                throw e;
+            }
+            shutOut = catalog.latest(name)
+                    .filter(other -> !other.tableId().equals(unnamed.id()))
+                    .isPresent();
+        }
+        if (shutOut) {
+            tables.hosted(unnamed.id()).drop(false);
+        }
     }
 
     private int nextGeneration(String name) {

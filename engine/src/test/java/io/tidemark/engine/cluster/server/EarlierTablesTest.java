@@ -18,6 +18,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
@@ -29,6 +30,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is left of the earlier tables of a name. */
 class EarlierTablesTest {
@@ -93,21 +96,24 @@ class EarlierTablesTest {
         assertThatCode(() -> server.refuseLateCopy(next, "old")).doesNotThrowAnyException();
     }
 
-    @Test
-    void aTableThatNeverGotItsNameIsDroppedOnlyOnceAnotherHasIt() {
-        TableLog log = new TableLog(store, "0123456789abcdef0123456789abcdef");
-        TableState unnamed = log.create(
-                        new TableHeader("0123456789abcdef0123456789abcdef", "t", SCHEMA, Retention.DEFAULT, false), 0)
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableThatNeverGotItsNameIsDroppedAndCanNoLongerGetIt(boolean anotherHasIt) {
+        String id = "0123456789abcdef0123456789abcdef";
+        TableLog log = new TableLog(store, id);
+        TableState unnamed = log.create(new TableHeader(id, "t", SCHEMA, Retention.DEFAULT, false), 0)
                 .state();
-        Timeline timeline = new Timeline(log, scheduler);
-        server.dropIfNameIsTaken(unnamed);
-        assertThat(timeline.fresh().state().header().dropped()).isFalse();
+        if (anotherHasIt) {
+            create();
+        }
 
-        TableState named = create();
-        server.dropIfNameIsTaken(named);
-        server.dropIfNameIsTaken(unnamed);
+        server.dropUnnamed(unnamed);
 
-        assertThat(timeline.fresh().state().header().dropped()).isTrue();
+        assertThat(new Timeline(log, scheduler).fresh().state().header().dropped())
+                .isTrue();
+        assertThat(new Catalog(store).claim(new Catalog.Entry("t", 0, id))).isFalse();
+        TableState named = anotherHasIt ? server.table("t") : create();
+        server.dropUnnamed(named);
         assertThat(server.table("t").id()).isEqualTo(named.id());
         assertThat(server.tableNames()).containsExactly("t");
     }
