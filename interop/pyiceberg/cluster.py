@@ -67,7 +67,7 @@ class TableTest(unittest.TestCase):
         tables = catalog(1, **options)
         if options.get("warehouse") == "manifests":
             # The server makes this release plan there. Turned off, it stands in for the readers of manifests.
-            tables.properties["rest-scan-planning-enabled"] = "false"
+            tables.properties |= {"rest-scan-planning-enabled": "false", "scan-planning-mode": "client"}
         return tables.load_table(self.identifier)
 
     def assert_planned(self, scan: DataScan, files: int, rows: list[Row]) -> None:

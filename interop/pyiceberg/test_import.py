@@ -23,6 +23,13 @@ class ImportTest(TableTest):
     def import_folder(self) -> None:
         call("POST", "/iceberg/imports", {"table": self.name, "source": str(self.folder), "format": "parquet"})
 
+    def import_too_many_to_copy(self, name: str, table: pa.Table) -> None:
+        """Beside the table, 256 files have its first row under the id -1000."""
+        self.put(name, table)
+        for number in range(256):
+            self.put(f"{name}.{number}.parquet", table.slice(0, 1).set_column(0, "id", [[-1000]]))
+        self.import_folder()
+
     def test_hive_folders(self) -> None:
         self.put("day=2027-01-05/zip=00501/hour=7/a.parquet", pa.table({"id": [1], "v": ["x"]}))
         self.put("day=2027-01-06/zip=__HIVE_DEFAULT_PARTITION__/hour=8/b.parquet", pa.table({"v": ["y"], "id": [2]}))
@@ -35,16 +42,48 @@ class ImportTest(TableTest):
             self.assertCountEqual(rows_of(reader.scan()), expected)
             self.assertEqual(rows_of(reader.scan("day > '2027-01-05' and hour = 8")), expected[1:])
 
-    def test_a_path_value_that_pyiceberg_would_read_as_null_is_refused(self) -> None:
-        self.put("hour=0/a.parquet", pa.table({"id": [1]}))
+    def test_values_in_paths_are_right_whatever_the_client_calls_itself(self) -> None:
+        self.put("hour=0/day=2027-01-05/area=west/a.parquet", pa.table({"id": [1]}))
+        self.put("hour=1/day=2027-01-06/area=east/a.parquet", pa.table({"id": [2]}))
         self.import_folder()
+        first = {"id": 1, "hour": 0, "day": datetime.date(2027, 1, 5), "area": "west"}
+        for version, agent in [("PyIceberg 0.11.1", ""), ("PyIceberg 7.0.0", ""), ("", "pyiceberg/0.13.0"), ("", "")]:
+            for plans in ["true", "false"]:
+                with self.subTest(version=version, agent=agent, plans=plans):
+                    tables = catalog()
+                    tables._session.headers.update({"X-Client-Version": version, "User-Agent": agent})
+                    tables.properties["rest-scan-planning-enabled"] = plans
+                    table = tables.load_table(self.identifier)
+                    self.assertIn(first, rows_of(table.scan()))
+                    for condition in ["hour = 0", "area = 'west'", "day = '2027-01-05'"]:
+                        self.assertEqual(rows_of(table.scan(condition)), [first])
+                        self.assertEqual(rows_of(table.scan(condition, selected_fields=("id",))), [{"id": 1}])
+
+    def test_an_upsert_sees_the_rows_of_such_a_path(self) -> None:
+        self.put("hour=0/a.parquet", pa.table({"id": [10, 20]}))
+        self.import_folder()
+        rows = pa.table({"id": [10, 15], "hour": [0, 5]})
+        self.assertEqual(self.load().upsert(rows, join_cols=["id", "hour"]).rows_inserted, 1)
+        with self.assertRaises(BadRequestError):
+            self.load().delete("hour = 0 and id = 10")
+        self.assertCountEqual([row["id"] for row in self.own_rows()], [10, 15, 20])
+
+    def test_a_path_value_that_pyiceberg_would_read_as_null_is_refused(self) -> None:
+        self.import_too_many_to_copy("hour=0/a.parquet", pa.table({"id": [1]}))
         with self.assertRaisesRegex(BadRequestError, "hour=0"):
             rows_of(self.load().scan())
-        self.assertEqual(rows_of(self.load().scan(selected_fields=("id",))), [{"id": 1}])
+        self.assertEqual(rows_of(self.load().scan("id > 0", selected_fields=("id",))), [{"id": 1}])
+        unnamed = catalog()
+        unnamed._session.headers.update({"X-Client-Version": "", "User-Agent": ""})
+        with self.assertRaisesRegex(BadRequestError, "hour=0"):
+            rows_of(unnamed.load_table(self.identifier).scan())
+        unnamed.properties["rest-scan-planning-enabled"] = "false"
+        with self.assertRaisesRegex(FileNotFoundError, "set-warehouse-to-plain"):
+            rows_of(unnamed.load_table(self.identifier).scan())
+        self.assertEqual(self.load(warehouse="plain").scan().count(), 257)
 
     def test_a_change_that_would_miss_such_a_value_fails(self) -> None:
-        self.put("hour=0/a.parquet", pa.table({"id": [1, 2]}))
-        self.import_folder()
+        self.import_too_many_to_copy("hour=0/a.parquet", pa.table({"id": [1, 2]}))
         row = pa.table({"id": [1], "hour": [0]})
         for change in [
             lambda table: table.delete("hour = 0 and id = 1"),
@@ -52,26 +91,25 @@ class ImportTest(TableTest):
             lambda table: table.upsert(row, join_cols=["id", "hour"]),
         ]:
             with self.assertRaisesRegex(FileNotFoundError, "in-a-path-for-null"):
-                change(self.load())
-        self.load().overwrite(pa.table({"id": [3], "hour": [5]}), "hour = 5")
-        self.load().add_files([self.put("b.parquet", pa.table({"id": [4], "hour": [6]}))])
-        self.assertCountEqual([(row["id"], row["hour"]) for row in self.own_rows()], [(1, 0), (2, 0), (3, 5), (4, 6)])
+                change(self.load(warehouse="manifests"))
+        self.load(warehouse="manifests").overwrite(pa.table({"id": [3], "hour": [5]}), "hour = 5")
+        self.load(warehouse="manifests").add_files([self.put("b.parquet", pa.table({"id": [4], "hour": [6]}))])
+        self.assertCountEqual([(row["id"], row["hour"]) for row in self.own_rows() if row["id"] > 0], [(1, 0), (2, 0), (3, 5), (4, 6)])
 
     def test_an_upsert_passes_over_such_a_file_if_its_bounds_exclude_the_keys(self) -> None:
         long_text, cut_character = "m" * 30, "a" + "é" * 20
         day = datetime.date(2027, 1, 5)
         old = {"id": [-5, 2], "code": ["", long_text], "town": [cut_character] * 2, "day": [day] * 2}
-        self.put("hour=0/a.parquet", pa.table(old))
-        self.import_folder()
+        self.import_too_many_to_copy("hour=0/a.parquet", pa.table(old))
         new = {"id": [3], "code": ["n"], "town": ["z"], "day": [datetime.date(2027, 1, 6)], "hour": [0]}
-        self.assertEqual(self.load().upsert(pa.table(new), join_cols=["id", "hour"]).rows_inserted, 1)
+        self.assertEqual(self.load(warehouse="manifests").upsert(pa.table(new), join_cols=["id", "hour"]).rows_inserted, 1)
         for column in ["id", "code", "day"]:
-            self.assertEqual(self.load().upsert(pa.table(new), join_cols=[column]).rows_inserted, 0)
+            self.assertEqual(self.load(warehouse="manifests").upsert(pa.table(new), join_cols=[column]).rows_inserted, 0)
         for column, values in old.items():
             for value in values:
                 with self.assertRaisesRegex(FileNotFoundError, "in-a-path-for-null"):
-                    self.load().upsert(pa.table(new | {column: [value]}), join_cols=[column, "hour"])
-        self.assertCountEqual([row["id"] for row in self.own_rows()], [-5, 2, 3])
+                    self.load(warehouse="manifests").upsert(pa.table(new | {column: [value]}), join_cols=[column, "hour"])
+        self.assertCountEqual([row["id"] for row in self.own_rows() if row["id"] != -1000], [-5, 2, 3])
 
     def test_a_list_with_zero_finds_a_row_group_of_only_zeros(self) -> None:
         self.put("a.parquet", pa.table({"id": [1, 2], "x": [0.0, 0.0]}))
@@ -83,13 +121,12 @@ class ImportTest(TableTest):
         self.assertCountEqual([row["id"] for row in with_infinity], [1, 2])
 
     def test_a_filter_on_a_path_column_that_is_not_selected_is_refused_even_with_manifests(self) -> None:
-        self.put("area=west/a.parquet", pa.table({"id": [1]}))
-        self.import_folder()
+        self.import_too_many_to_copy("area=west/a.parquet", pa.table({"id": [1]}))
         for tables in [catalog(), catalog(warehouse="manifests")]:
             table = tables.load_table(self.identifier)
             with self.assertRaisesRegex(BadRequestError, "Add area to selected_fields"):
                 rows_of(table.scan("area = 'west'", selected_fields=("id",)))
-            self.assertEqual(rows_of(table.scan("area = 'west'")), [{"id": 1, "area": "west"}])
+            self.assertEqual(rows_of(table.scan("area = 'west' and id > 0")), [{"id": 1, "area": "west"}])
 
     def test_a_failed_import_leaves_no_table(self) -> None:
         self.put("a.parquet", pa.table({"id": [1]}))

@@ -24,6 +24,18 @@ class OtherReadersTest(TableTest):
         found = self.load(warehouse="manifests").to_polars().filter(polars.col("town") == "Ely")
         self.assertEqual(found.collect().rows(), [(2, "Ely")])
 
+    def test_polars_filters_under_a_plan(self) -> None:
+        self.create([], id="long", town="string")
+        self.write([{"id": 1, "town": "Ayr"}, {"id": 2, "town": "Ely"}])
+        self.write([{"id": 3, "town": None}])
+        for condition, ids in [
+            (polars.col("town") == "Ely", [2]),
+            (polars.col("id") > 1, [2, 3]),
+            (polars.col("town").is_null(), [3]),
+            (polars.col("town").str.contains("y$"), [2]),
+        ]:
+            self.assertCountEqual(self.load().to_polars().filter(condition).collect()["id"].to_list(), ids)
+
     def test_polars_reads_files_that_each_have_a_few_dead_rows(self) -> None:
         self.create(["id"], id="long")
         for first in (0, 10, 20):

@@ -6,6 +6,7 @@ from cluster import STORAGE, TableTest, call, rows_of
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import EqualTo, GreaterThan, In, IsNull, LessThanOrEqual, StartsWith
 from pyiceberg.table import StaticTable
+from pyiceberg.types import StringType
 
 
 class ReadTest(TableTest):
@@ -40,6 +41,23 @@ class ReadTest(TableTest):
         with self.assertRaisesRegex(BadRequestError, "expired"):
             rows_of(table.scan(snapshot_id=earlier))
         self.assertCountEqual(rows_of(self.load().scan()), self.own_rows())
+
+    def test_a_handle_of_a_dropped_table_does_not_read_the_next_of_its_name(self) -> None:
+        self.create([], id="long", price="long")
+        self.write([{"id": 1, "price": 10}])
+        old = self.load()
+        call("DELETE", self.path)
+        self.create([], id="string", weight="long")
+        self.write([{"id": "a", "weight": 77}])
+        for read in [lambda: rows_of(old.scan()), lambda: rows_of(old.scan(limit=1)), lambda: old.scan().count()]:
+            with self.assertRaisesRegex(ValueError, "the-table-was-made-again"):
+                read()
+        new = self.load()
+        self.assertEqual(rows_of(new.scan("id = 'a'")), [{"id": "a", "weight": 77}])
+        self.assertEqual(new.scan().count(), 1)
+        self.assertEqual(new.to_polars().collect().rows(), [("a", 77)])
+        new.update_schema().add_column("note", StringType()).commit()
+        self.assertEqual(rows_of(new.scan()), [{"id": "a", "weight": 77, "note": None}])
 
     def test_filters_on_every_type(self) -> None:
         moment = datetime.datetime(2027, 1, 5, 10, 0, 0, 250)

@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
@@ -131,6 +132,9 @@ class IncrementalReadTest {
                     .orElseThrow()
                     .snapshotId();
             assertThat(files(table.newIncrementalAppendScan())).isEqualTo(Collections.nCopies(20, 1L));
+            assertThat(only(table, place).planFiles())
+                    .as("for Spark's asynchronous planner")
+                    .hasSize(1);
             assertThat(files(table.newScan().useSnapshot(place)).stream()
                             .mapToLong(rows -> rows)
                             .sum())
@@ -196,14 +200,22 @@ class IncrementalReadTest {
     }
 
     @Test
-    void aReaderThatStartsAtAnUpsertNeverGetsARowThatItSuperseded() throws IOException {
-        create("twice", List.of("id"))
-                .writer()
-                .write("both", List.of(new Object[] {1}, new Object[] {1}))
-                .instantOrThrow();
+    void aReaderThatStartsAtAnUpsertGetsItsRowsButForThoseThatItSuperseded() throws Exception {
+        var own = create("twice", List.of("id"));
+        own.writer().write("both", List.of(new Object[] {1}, new Object[] {1})).instantOrThrow();
         try (RESTCatalog catalog = connect("")) {
             Table table = load(catalog, "twice");
-            assertThat(files(only(table, table.currentSnapshot().snapshotId()))).doesNotContain(2L);
+            assertThat(files(only(table, table.currentSnapshot().snapshotId()))).containsExactly(1L);
+            own.writer().write("later", List.<Object[]>of(new Object[] {2})).instantOrThrow();
+            long first = table.currentSnapshot().snapshotId();
+            table.refresh();
+            assertThat(files(only(table, first))).containsExactly(1L);
+            assertThat(copiesOf(table)).hasSize(1);
+
+            own.writer().delete("erased", List.<Object[]>of(new Object[] {1})).instantOrThrow();
+            cluster.command("compact", "twice", "--purge");
+            cluster.command("clean", "twice", "--retain", "0s", "--purge");
+            assertThat(copiesOf(table)).isEmpty();
         }
     }
 
@@ -314,6 +326,14 @@ class IncrementalReadTest {
         }
     }
 
+    private static List<Path> copiesOf(Table table) throws IOException {
+        Path plans = Path.of(table.location().replaceFirst("^file://", "").replace("/incoming/", "/tables/"), "plans");
+        try (var objects = Files.isDirectory(plans) ? Files.list(plans) : Stream.<Path>empty()) {
+            return objects.filter(path -> path.getFileName().toString().startsWith("copy-"))
+                    .toList();
+        }
+    }
+
     private static io.tidemark.client.Table create(String name, List<String> key) {
         return cluster.client.createTable(name, List.of(new ColumnDefinition("id", "int", true)), key, null);
     }
@@ -355,6 +375,6 @@ class IncrementalReadTest {
             tasks.forEach(
                     task -> rowCounts.add(((ContentScanTask<?>) task).file().recordCount()));
         }
-        return rowCounts.stream().sorted().toList();
+        return rowCounts.stream().filter(rows -> rows > 0).sorted().toList();
     }
 }

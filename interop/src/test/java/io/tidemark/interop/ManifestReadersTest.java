@@ -107,22 +107,32 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
-    void aTableWithAFileThatWouldBeMisreadIsPlannedOnTheServer() throws Exception {
+    void aFileThatWouldBeMisreadIsListedAsACopy() throws Exception {
         take("ordinary", "double", "optional double v;", row -> row.append("v", 0.0));
         take("zero", "double", "optional double v;", row -> row.append("v", -0.0));
         take("shown", "float", "optional float v;", row -> row.append("v", Float.NaN));
         takeNaNBetweenBounds("nan");
         takeUuids("uuids");
         // Spark's streams fail under a plan.
-        for (String name : List.of("ordinary", "shown")) {
+        for (String name : List.of("ordinary", "shown", "zero", "nan", "uuids")) {
             assertThat(load(name).newScan().getClass().getSimpleName()).isEqualTo("DataTableScan");
         }
         for (String name : List.of("shown", "nan")) {
             assertThat(firstColumn(IcebergGenerics.read(load(name)).where(Expressions.greaterThan("v", 5f))))
                     .containsExactly(Float.NaN);
         }
-        for (String name : List.of("zero", "nan", "uuids")) {
-            assertThat(load(name).newScan().getClass().getSimpleName()).isEqualTo("RESTTableScan");
+        for (String name : List.of("ordinary", "shown")) {
+            assertThat(load(name).newScan().planFiles())
+                    .singleElement()
+                    .matches(task -> task.file().location().contains("/lake/"));
+        }
+        assertThat(load("zero").newScan().planFiles())
+                .singleElement()
+                .matches(task -> task.file().location().contains("/copy-"));
+        try (RESTCatalog unnamed = StockClients.connect(cluster.url(0), Map.of("header.X-Client-Version", "none"))) {
+            assertThat(firstColumn(IcebergGenerics.read(unnamed.loadTable(TableIdentifier.of("default", "uuids")))
+                            .where(Expressions.equal("v", LOW_UUID))))
+                    .hasSize(1);
         }
         assertThat(firstColumn(IcebergGenerics.read(load("uuids")).where(Expressions.equal("v", LOW_UUID))))
                 .hasSize(1);
@@ -131,7 +141,23 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
-    void aNaNInAPathIsReadFromManifests() throws Exception {
+    void aTableWithTooManySuchFilesIsPlannedOnTheServerUntilAPurge() throws Exception {
+        takeUuids("many");
+        Path more = Files.createDirectories(folder.resolve("lake/more"));
+        for (int copy = 0; copy < 256; copy++) {
+            Files.copy(folder.resolve("lake/many.parquet"), more.resolve(copy + ".parquet"));
+        }
+        cluster.command("import", "many", more.toString());
+        for (String scan : List.of("RESTTableScan", "DataTableScan")) {
+            assertThat(load("many").newScan().getClass().getSimpleName()).isEqualTo(scan);
+            assertThat(firstColumn(IcebergGenerics.read(load("many")).where(Expressions.equal("v", LOW_UUID))))
+                    .hasSize(257);
+            cluster.command("compact", "many", "--purge");
+        }
+    }
+
+    @Test
+    void aNaNInAPathIsRead() throws Exception {
         cluster.client.createTable(
                 "paths",
                 List.of(new ColumnDefinition("id", "long", false), new ColumnDefinition("v", "double", false)),
@@ -143,6 +169,8 @@ class ManifestReadersTest extends WithJavaCatalog {
                 parent.resolve("a.parquet"));
         cluster.command("import", "paths", parent.getParent().toString());
         assertThat(firstColumn(IcebergGenerics.read(load("paths")).where(Expressions.greaterThan("v", 5.0))))
+                .containsExactly(1L);
+        assertThat(firstColumn(IcebergGenerics.read(catalog.loadTable(TableIdentifier.of("default", "paths")))))
                 .containsExactly(1L);
     }
 
@@ -157,12 +185,12 @@ class ManifestReadersTest extends WithJavaCatalog {
         Files.move(
                 write("west", "optional int64 id;", List.of(row -> row.append("id", 1L))), parent.resolve("a.parquet"));
         cluster.command("import", "west", parent.getParent().toString());
+        Table west = catalog.loadTable(TableIdentifier.of("default", "west"));
         for (Expression filter : List.of(
                 Expressions.equal("v", 0.0), Expressions.greaterThanOrEqual("v", 0), Expressions.in("v", 0.0, 1.0))) {
-            assertThat(firstColumn(IcebergGenerics.read(load("west")).where(filter)))
-                    .containsExactly(1L);
+            assertThat(firstColumn(IcebergGenerics.read(west).where(filter))).containsExactly(1L);
         }
-        assertThat(firstColumn(IcebergGenerics.read(load("west")).where(Expressions.lessThan("v", 0.0))))
+        assertThat(firstColumn(IcebergGenerics.read(west).where(Expressions.lessThan("v", 0.0))))
                 .isEmpty();
     }
 
@@ -177,9 +205,19 @@ class ManifestReadersTest extends WithJavaCatalog {
                 "swapped",
                 "optional int64 b; optional int64 a;",
                 List.of(row -> row.append("b", 2L).append("a", 1L)));
+        for (RESTCatalog each : List.of(manifests, catalog)) {
+            assertThat(firstColumn(IcebergGenerics.read(each.loadTable(TableIdentifier.of("default", "swapped")))))
+                    .containsExactly(1L);
+        }
+        assertThatThrownBy(() -> exportInPlace("swapped")).hasMessageContaining("by position");
+
+        Path more = Files.createDirectories(folder.resolve("lake/swapped"));
+        for (int copy = 0; copy < 256; copy++) {
+            Files.copy(folder.resolve("lake/swapped.parquet"), more.resolve(copy + ".parquet"));
+        }
+        cluster.command("import", "swapped", more.toString());
         assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(load("swapped"))))
                 .hasMessageContaining("taken by position");
-        assertThatThrownBy(() -> exportInPlace("swapped")).hasMessageContaining("by position");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.liveness.LoggedDeletes;
+import io.tidemark.engine.plan.OddValues;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -25,10 +26,12 @@ import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -63,19 +66,25 @@ public final class Compaction {
     }
 
     private List<List<DataFile>> choose(TableState state, Effort effort, long lastFileId) {
-        Map<ParquetSource, String> misread = effort == Effort.PURGE
-                ? new MisreadFiles(
-                                term.node().parquet(),
-                                term.scheduler(),
-                                term.node().cache())
-                        .toRewrite(state.filesAt(state.instant()).map(DataFile::source), state.schema())
-                : Map.of();
+        Set<ParquetSource> misread = effort == Effort.PURGE ? misreadFiles(state) : Set.of();
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
                 .choose(
                         file -> file.id() <= lastFileId && !unreadable.has(file),
-                        file -> misread.containsKey(file.source()),
+                        file -> misread.contains(file.source()),
                         Math.max(1, term.board().slots()));
+    }
+
+    /** Those from which some other reader would get wrong rows, or an error. */
+    private Set<ParquetSource> misreadFiles(TableState state) {
+        List<ParquetSource> files =
+                state.filesAt(state.instant()).map(DataFile::source).toList();
+        Set<ParquetSource> misread = new HashSet<>(new OddValues(term.node()).misleading(files, state.schema()));
+        misread.addAll(new MisreadFiles(
+                        term.node().parquet(), term.scheduler(), term.node().cache())
+                .toRewrite(files.stream(), state.schema())
+                .keySet());
+        return misread;
     }
 
     private void attempt(Effort effort, long lastFileId) {

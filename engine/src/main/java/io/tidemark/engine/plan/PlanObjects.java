@@ -5,10 +5,13 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The objects that plans leave on the store. They hold users' values and no record names them, so each one's own name says
@@ -20,6 +23,8 @@ public final class PlanObjects {
 
     private static final Pattern ROWS = Pattern.compile("rows-([0-9]{1,18})-([0-9]{1,18})-(?:of([0-9]+)-)?.*");
     private static final Pattern BOUNDS = Pattern.compile("bounds-([0-9]{1,18})-([0-9]{1,18})-([0-9]{1,9})-.*");
+
+    private static final Pattern COPY = Pattern.compile("copy-([0-9]{1,18})-([0-9a-f]+)-([0-9]{1,10})-.*");
 
     private PlanObjects() {}
 
@@ -37,11 +42,39 @@ public final class PlanObjects {
                 + files.getLast().id() + "-" + files.size() + "-" + Integer.toHexString(identity);
     }
 
+    /** Of a file's live rows, in today's columns. */
+    static String copy(TableState state, DataFile file, RoaringBitmap dead) {
+        CRC32C positions = new CRC32C();
+        ByteBuffer position = ByteBuffer.allocate(Integer.BYTES);
+        dead.forEach((int row) -> positions.update(position.putInt(0, row).array()));
+        return state.paths().plans() + "copy-" + file.id() + "-" + identityOf(file) + "-" + dead.getCardinality() + "-"
+                + Long.toHexString(positions.getValue()) + "-" + state.schema().lastColumnId() + ".parquet";
+    }
+
+    /** After a restore its id may be another file's, and a repair may accept other rows under its location. */
+    private static String identityOf(DataFile file) {
+        return Integer.toHexString(
+                List.of(file.source().location(), file.source().footerChecksum())
+                        .hashCode());
+    }
+
+    private static boolean isOutdatedCopy(TableState state, Matcher copy) {
+        long id = Long.parseLong(copy.group(1));
+        return state.file(id) instanceof DataFile file
+                ? !identityOf(file).equals(copy.group(2))
+                        || (file.foldedThrough() <= state.horizon() && file.deadRows() > Long.parseLong(copy.group(3)))
+                : id < state.files().nextId();
+    }
+
     /** Whether it has values from an instant or a file that has expired or was lost. That never ceases to be so. */
     public static boolean outdated(TableState state, String location) {
         Matcher rows = named(ROWS, state, location);
         if (rows.matches()) {
             return Long.parseLong(rows.group(1)) < state.horizon() || isOfAnotherHistory(state, rows);
+        }
+        Matcher copy = named(COPY, state, location);
+        if (copy.matches()) {
+            return isOutdatedCopy(state, copy);
         }
         Matcher bounds = named(BOUNDS, state, location);
         if (!bounds.matches()) {
@@ -67,7 +100,10 @@ public final class PlanObjects {
     public static boolean isAhead(TableState state, String location) {
         Matcher rows = named(ROWS, state, location);
         Matcher bounds = named(BOUNDS, state, location);
+        Matcher copy = named(COPY, state, location);
         return (rows.matches() && Long.parseLong(rows.group(1)) > state.instant())
+                || (copy.matches()
+                        && Long.parseLong(copy.group(1)) >= state.files().nextId())
                 || (bounds.matches()
                         && Long.parseLong(bounds.group(2)) >= state.files().nextId());
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
@@ -102,14 +103,21 @@ public record Manifest(PartitionSpec spec, long snapshotId, boolean added, List<
     /** The length of each manifest of a list, by its path. */
     public static Map<String, Long> decodeList(byte[] list) {
         Map<String, Long> lengths = new LinkedHashMap<>();
+        rowsOfList(list)
+                .forEach(stored -> lengths.put(stored.listRow.get(0, String.class), stored.listRow.get(1, Long.class)));
+        return lengths;
+    }
+
+    static List<Stored> rowsOfList(byte[] list) {
         try (CloseableIterable<StructLike> rows = InternalData.read(FileFormat.AVRO, new InMemoryInputFile(list))
-                .project(new org.apache.iceberg.Schema(ManifestFile.PATH, ManifestFile.LENGTH))
+                .project(LIST_SCHEMA)
                 .build()) {
-            rows.forEach(row -> lengths.put(row.get(0, String.class), row.get(1, Long.class)));
+            return StreamSupport.stream(rows.spliterator(), false)
+                    .map(Stored::new)
+                    .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return lengths;
     }
 
     public Stored storedAt(String path, long length) {

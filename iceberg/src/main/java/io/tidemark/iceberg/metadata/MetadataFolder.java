@@ -4,9 +4,12 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OwnObject;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -155,6 +158,22 @@ public final class MetadataFolder {
         return path(stored);
     }
 
+    /** The entries of a stored list. */
+    public List<Manifest.Stored> manifestsOf(String list) {
+        return Manifest.rowsOfList(store.get(folder + nameOf(list)));
+    }
+
+    /** A Parquet file of no rows. The name must stand for these columns, or some of them. */
+    public org.apache.iceberg.DataFile emptyFile(String name, List<Column> columns) {
+        String file = name + ".parquet";
+        long size = ensure(file, () -> {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            new ParquetWriter(columns, bytes).finish(folder + file);
+            return bytes.toByteArray();
+        });
+        return view.dataFile(path(file), size, 0, Map.of());
+    }
+
     public boolean hasList(String name) {
         return store.stat(folder + forThisAddress(name)).isPresent();
     }
@@ -257,7 +276,7 @@ public final class MetadataFolder {
         return digest(digests.toString().getBytes(StandardCharsets.UTF_8));
     }
 
-    static String digest(byte[] content) {
+    public static String digest(byte[] content) {
         try {
             return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content), 0, 16);
         } catch (NoSuchAlgorithmException e) {

@@ -9,11 +9,9 @@ import java.util.SequencedCollection;
 
 /**
  * What the client of a load may read from the store, and so what must be written for it.
- *
- * @param python whether it needs {@link PythonGuards}
  */
-public record Audience(Manifests manifests, History history, boolean python) {
-    public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ, false);
+public record Audience(Manifests manifests, History history, Dialect dialect) {
+    public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ, Dialect.PLAIN);
 
     private static final int LISTED_SNAPSHOTS = 100;
 
@@ -54,6 +52,10 @@ public record Audience(Manifests manifests, History history, boolean python) {
             this.mostSnapshots = mostSnapshots;
             this.reach = reach;
         }
+    }
+
+    boolean readsIncrementally() {
+        return history != History.NOT_READ;
     }
 
     /** No incremental reader gets past a commit to a keyed table, so nothing is written for one. */

@@ -81,7 +81,8 @@ record CachedManifests(NodeContext context, TablePaths follower, TableMetadata m
         Evaluator partitions = new Evaluator(
                 spec.partitionType(), Projections.inclusive(spec, caseSensitive).project(filter), caseSensitive);
         InclusiveMetricsEvaluator bounds = new InclusiveMetricsEvaluator(metadata.schema(), filter, caseSensitive);
-        return file -> partitions.eval(file.partition()) && bounds.eval(file);
+        // A writer's count of no rows may be wrong, and the evaluator would believe it.
+        return file -> partitions.eval(file.partition()) && (file.recordCount() == 0 || bounds.eval(file));
     }
 
     private List<DataFile> liveFiles(ManifestFile manifest) {

@@ -4,49 +4,72 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
-import io.tidemark.timeline.state.DataFile;
-import java.math.BigDecimal;
-import java.util.HashSet;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
-/** What a client's library gets wrong, and how a plan gets round that or is refused. */
+/**
+ * How a client's library spells a plan, and what it gets wrong. A caller is spared a guard only if it is known not to need
+ * it, so a request that has lost its headers gets them all.
+ */
 public enum Dialect {
-    STANDARD,
-
+    /** Gets the guards of every library, in the protocol's own spelling. */
+    UNKNOWN,
+    /** It said that it reads any valid table rightly. */
+    PLAIN,
     /** Skips row groups by rules of its own, and one of its readers knows no name mapping. */
     JAVA,
-
-    /** Wants dates and times as numbers, against the protocol, and takes some values of paths for null. */
+    /** A release with all the faults that any has had. Each wants dates and times as numbers, against the protocol. */
+    PYICEBERG,
+    /** Has no incremental scans, and takes empty text in a partition for null. */
     PYICEBERG_0_11,
-
-    /** Reads only manifests, and takes those values for null too. */
-    EARLIER_PYICEBERG;
+    /** No longer takes zero, false and empty text in a path for null. */
+    PYICEBERG_0_12;
 
     private static final Set<TypeID> UNSAFE_TO_SKIP_BY = Set.of(TypeID.UUID, TypeID.FLOAT, TypeID.DOUBLE);
 
-    /** Whether the client must let the server plan even if it has manifests, since only a plan can be refused. */
-    public boolean needsPlans() {
-        return this == PYICEBERG_0_11;
+    public boolean isPython() {
+        return this == PYICEBERG || this == PYICEBERG_0_11 || this == PYICEBERG_0_12;
     }
 
-    public boolean isPython() {
-        return this == PYICEBERG_0_11 || this == EARLIER_PYICEBERG;
+    /** Such a client must let the server plan even if it has manifests, since some of its faults depend on the query. */
+    public boolean mayBePython() {
+        return isPython() || this == UNKNOWN;
+    }
+
+    boolean mayBeJava() {
+        return this == JAVA || this == UNKNOWN;
+    }
+
+    /** Whether it may read null for this value of a column that only a file's partition holds. */
+    boolean takesForNull(@Nullable Object value) {
+        return mayBePython()
+                && this != PYICEBERG_0_12
+                && switch (value) {
+                    case CharSequence text -> text.isEmpty();
+                    case ByteBuffer bytes -> !bytes.hasRemaining();
+                    case Boolean truth -> !truth;
+                    case Number number -> number.doubleValue() == 0;
+                    case null, default -> false;
+                };
     }
 
     /** The request as the server can plan it. */
     JsonNode understand(JsonNode request, ClientSchemas schemas) {
-        if (this == STANDARD || !(request instanceof ObjectNode sent) || !sent.hasNonNull("filter")) {
+        if (!(request instanceof ObjectNode sent) || !sent.hasNonNull("filter")) {
             return request;
         }
         return sent.deepCopy().set("filter", new InfiniteLiterals(schemas).replacedIn(sent.get("filter")));
@@ -54,34 +77,38 @@ public enum Dialect {
 
     /** Whether the client may skip a file, or a test of its rows, by the partition that a plan gives it. */
     boolean filtersByPartitions() {
-        return this != PYICEBERG_0_11;
+        return !isPython();
     }
 
-    /** Throws if the client would get wrong rows from the files. */
-    void checkReadable(Schema schema, Stream<DataFile> files, JsonNode json) {
-        if (this == STANDARD) {
-            return;
+    /** Why the client would get wrong rows or no plan if this request's plan named the file. */
+    Optional<String> objectionTo(ParquetSource file, Schema schema, PlanRequest request) {
+        // IcebergGenerics does not name itself. It minds letter case by default, and Spark and Flink do not.
+        if (mayBeJava() && file.binding().displaced() && request.caseSensitive()) {
+            return Optional.of("Cannot hand " + file.location()
+                    + " to Iceberg's generic reader: it has no field ids, so its columns would be taken by"
+                    + " position. Read the table with Spark, Flink or PyIceberg, or read an export of it.");
         }
-        PlanRequest request = new PlanRequest(json);
-        Set<Map<Integer, String>> checked = new HashSet<>();
-        files.map(DataFile::source).forEach(file -> {
-            // IcebergGenerics does not name itself. It minds letter case by default, and Spark and Flink do not.
-            if (this == JAVA && file.binding().displaced() && request.caseSensitive()) {
-                throw ErrorCode.INVALID.error("Cannot hand " + file.location()
-                        + " to Iceberg's generic reader: it has no field ids, so its columns would be taken by"
-                        + " position. Read the table with Spark, Flink or PyIceberg, or read an export of it.");
-            }
-            Map<Integer, String> constants = file.binding().constants();
-            if (checked.add(constants)) {
-                constants.forEach((id, text) -> {
-                    if (this == JAVA) {
-                        checkPathValueForJava(schema.column(id), file, request);
-                    } else {
-                        checkPathValueForPython(schema.column(id), text, file, request);
-                    }
-                });
-            }
-        });
+        return file.binding().constants().entrySet().stream()
+                .flatMap(path -> objectionTo(schema.column(path.getKey()), path.getValue(), file, request).stream())
+                .findFirst();
+    }
+
+    private Optional<String> objectionTo(Column column, String text, ParquetSource file, PlanRequest request) {
+        Object value = IcebergSchemas.toInternal(Values.parse(column.type(), text));
+        String where = ", which is only in the path of " + file.location();
+        if (mayBeJava() && column.type() == Type.Primitive.UUID && request.hasRangeOn(column)) {
+            return Optional.of("Cannot plan a range of " + column.name() + where
+                    + ": Iceberg Java would compare it as a signed number. Use = or IN.");
+        }
+        if (mayBeJava() && value instanceof Number number && !Double.isFinite(number.doubleValue())) {
+            return Optional.of("Cannot plan " + column.name() + "=" + text + where
+                    + ": Iceberg Java cannot parse that. Set the catalog option warehouse to manifests.");
+        }
+        NestedField field = IcebergSchemas.toIceberg(new Schema(List.of(column), List.of()), Map.of())
+                .findField(column.id());
+        return misreadsIfOnlyInPath(field, value, request)
+                ? Optional.of(misreadPath(field, value, text, file.location()))
+                : Optional.empty();
     }
 
     /**
@@ -99,7 +126,7 @@ public enum Dialect {
 
     /** Arrow takes a row group with the bounds -0 and 0 for one of only -0, and tells the two apart in a list. */
     boolean skipsZerosFor(ClientSchemas schemas, JsonNode filter) {
-        return this == PYICEBERG_0_11
+        return mayBePython()
                 && filter.findParents("values").stream()
                         .filter(list -> PlanRequest.literalsOf(list).anyMatch(literal -> literal.asDouble(1) == 0))
                         .flatMap(list -> schemas.meaningsOf(list.path("term").asText()))
@@ -113,56 +140,50 @@ public enum Dialect {
                                 field -> UNSAFE_TO_SKIP_BY.contains(field.type().typeId()));
     }
 
-    private static void checkPathValueForJava(Column column, ParquetSource file, PlanRequest request) {
-        if (column.type() == Type.Primitive.UUID && request.hasRangeOn(column)) {
-            throw ErrorCode.INVALID.error("Cannot plan a range of " + column.name() + ", which is only in the path of "
-                    + file.location() + ": Iceberg Java would compare it as a signed number. Use = or IN.");
-        }
-    }
-
-    private static void checkPathValueForPython(Column column, String text, ParquetSource file, PlanRequest request) {
-        Object value = IcebergSchemas.toInternal(Values.parse(column.type(), text));
-        if (PYICEBERG_0_11.misreadsIfOnlyInPath(column.name(), value, request)) {
-            throw misreadPath(column.name(), value, text, file.location());
-        }
-    }
-
     /** Whether the client would get wrong rows from a file that has this value in its partition and lacks the column. */
-    boolean misreadsIfOnlyInPath(String column, Object value, PlanRequest request) {
-        return this == PYICEBERG_0_11 && (request.selects(column) ? lostInPython(value) : request.filtersOn(column));
+    boolean misreadsIfOnlyInPath(NestedField column, Object value, PlanRequest request) {
+        return mayBePython()
+                && (request.selects(column.name()) ? losesInAPlan(column, value) : request.filtersOn(column.name()));
     }
 
-    static RuntimeException misreadPath(String column, Object value, String text, String location) {
-        return ErrorCode.INVALID.error("Cannot plan for PyIceberg 0.11: it would misread " + column + "=" + text
-                + ", which is only in the path of " + location + ". "
-                + (lostInPython(value)
-                        ? "Leave that column out, or use another client."
-                        : "Add " + column + " to selected_fields, since the filter uses it."));
+    String misreadPath(NestedField column, Object value, String text, String location) {
+        return "Cannot plan for "
+                + (isPython() ? "PyIceberg: it" : "a client that sends no X-Client-Version: PyIceberg")
+                + " would misread " + column.name() + "=" + text + ", which is only in the path of " + location + ". "
+                + (losesInAPlan(column, value)
+                        ? "Leave that column out, or set the catalog option warehouse to plain for a client that reads it rightly."
+                        : "Add " + column.name() + " to selected_fields, since the filter uses it.");
+    }
+
+    /** PyIceberg leaves as text whatever a plan spells as text. */
+    private boolean losesInAPlan(NestedField column, Object value) {
+        return takesForNull(value)
+                || switch (column.type().typeId()) {
+                    case STRING, BOOLEAN, INTEGER, LONG -> false;
+                    case FLOAT, DOUBLE -> !(value instanceof Number number && Double.isFinite(number.doubleValue()));
+                    case DATE, TIME, TIMESTAMP, TIMESTAMP_NANO -> !isPython() || !(value instanceof Number);
+                    default -> true;
+                };
     }
 
     JsonNode toJson(org.apache.iceberg.ContentFile<?> file, PartitionSpec spec) {
         JsonNode json = PlannedPartition.fileWithIt(file, spec);
-        for (int i = 0; this == PYICEBERG_0_11 && i < spec.fields().size(); i++) {
+        for (int i = 0; isPython() && i < spec.fields().size(); i++) {
             ArrayNode values = (ArrayNode) json.get("partition");
             if (values.get(i).isNull()) {
-                // It refuses null, and takes empty text for that.
+                // It refuses null. Only 0.11 takes empty text for that, so other releases get no partition.
                 values.set(i, "");
             } else if (file.partition().get(i, Object.class) instanceof Number number
                     && (number instanceof Integer || number instanceof Long)) {
                 values.set(i, number.longValue());
             }
         }
+        if (isPython() && file.content() == FileContent.DATA && !json.has("null-value-counts")) {
+            // Polars fails on a filter if they are absent.
+            ObjectNode counts = ((ObjectNode) json).putObject("null-value-counts");
+            counts.putArray("keys");
+            counts.putArray("values");
+        }
         return json;
-    }
-
-    /** It takes zero, false and empty text for null, and leaves as text whatever a plan spells as text. */
-    private static boolean lostInPython(Object value) {
-        return switch (value) {
-            case String text -> text.isEmpty();
-            case Boolean truth -> !truth;
-            case BigDecimal _ -> true;
-            case Number number -> number.doubleValue() == 0 || !Double.isFinite(number.doubleValue());
-            default -> true;
-        };
     }
 }

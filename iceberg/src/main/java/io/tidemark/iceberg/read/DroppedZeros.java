@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
@@ -45,12 +46,12 @@ record DroppedZeros(NodeContext context, Dialect dialect, JsonNode request) {
         FlinkStop stop = FlinkStop.NONE;
         for (Column column : columns.stream().filter(this::isComparedWithZero).toList()) {
             Search<T> search = searches.apply(column);
-            BooleanSupplier found = () -> !new OddValues(context)
-                    .firstAmong(search.files, search.holds)
-                    .isEmpty();
+            BooleanSupplier found = () -> new OddValues(context).anyPasses(search.files, search.holds);
             if (!isFromFlink(column)) {
-                // Spark's queries must not wait for a read of a whole large table.
-                if (OddValues.areTooMany(search.files.stream().mapToLong(search.rows), 1) || found.getAsBoolean()) {
+                // Spark's queries must not wait for a read of a whole large table, nor Flink's fail on a guess.
+                if (dialect == Dialect.JAVA
+                        && !OddValues.areTooMany(search.files.stream().mapToLong(search.rows), 1)
+                        && found.getAsBoolean()) {
                     stop = new FlinkStop(column.name());
                 }
             } else if (found.getAsBoolean()) {
@@ -69,7 +70,7 @@ record DroppedZeros(NodeContext context, Dialect dialect, JsonNode request) {
     }
 
     private boolean isComparedWithZero(Column column) {
-        return dialect == Dialect.JAVA
+        return dialect.mayBeJava()
                 && OddValues.isFloating(column.type())
                 && zerosThatDrop(request.path("filter"), column, false)
                         .findAny()

@@ -140,6 +140,10 @@ public final class FollowedTable {
         return json;
     }
 
+    public JsonNode metadataFor(Dialect dialect) {
+        return PythonMetadata.addedTo((ObjectNode) metadata(), dialect);
+    }
+
     public @Nullable String metadataLocation() {
         return metadata.metadataFileLocation();
     }
@@ -155,14 +159,23 @@ public final class FollowedTable {
                 .put("plan-id", planning.context().scheduler().uniqueName());
         reply.putArray("file-scan-tasks");
         ObjectNode pinned = request.isObject() ? request.deepCopy() : Json.object();
-        if (!request.hasNonNull("snapshot-id")) {
-            if (metadata.currentSnapshot() == null) {
-                return reply;
-            }
-            pinned.put("snapshot-id", metadata.currentSnapshot().snapshotId()).put(ANY_SCHEMA, true);
+        Snapshot current = metadata.currentSnapshot();
+        if (!request.hasNonNull("snapshot-id") && current != null) {
+            pinned.put("snapshot-id", current.snapshotId()).put(ANY_SCHEMA, true);
         }
-        return reply.setAll(
-                share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), planning));
+        if (pinned.hasNonNull("snapshot-id")) {
+            reply.setAll(share(pinned.put("table", state.id()).put("share", 0).put("shares", 1), planning));
+        }
+        if (planning.dialect().isPython()
+                && IcebergPaths.isLocal(metadata.location()) == IcebergPaths.isLocal(incoming)) {
+            new OldHandles(planning.context(), state)
+                    .stop(
+                            request,
+                            reply,
+                            Objects.requireNonNullElse(metadata.uuid(), ""),
+                            HiddenPartitions.specWithNoFields(metadata));
+        }
+        return reply;
     }
 
     /** Readers take this column from a file's sequence number, for which a plan has no place. */

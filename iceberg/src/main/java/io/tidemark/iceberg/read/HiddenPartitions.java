@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The files of a followed table that a client gets under a spec with no fields, so that it reads their own columns. With
  * such a spec in the table, Spark leaves no condition to the partitions.
  *
- * <p>Iceberg Java cannot parse NaN or infinity in a partition. It also binds each spec to today's schema, even to read an
+ * <p>PyIceberg cannot parse null in a partition. Iceberg Java cannot parse NaN or infinity there. It also binds each spec to today's schema, even to read an
  * earlier snapshot. It then tests the filter by today's names and types, and takes a widened, retyped or dropped column's value in
  * today's type, which for a dropped one is null.
  *
@@ -84,31 +84,42 @@ record HiddenPartitions(
         }
     }
 
+    static int specWithNoFields(TableMetadata metadata) {
+        return hasPartitions(metadata) ? SPEC_ID : metadata.defaultSpecId();
+    }
+
     private static boolean hasPartitions(TableMetadata metadata) {
         return metadata.specs().stream().anyMatch(spec -> !spec.fields().isEmpty());
     }
 
     boolean hasAll() {
-        return dialect == Dialect.JAVA && misleading;
+        return dialect.mayBeJava() && misleading;
     }
 
     boolean has(ContentFile<?> file) {
         PartitionSpec spec = metadata.spec(file.specId());
-        return !dialect.isPython()
-                && IntStream.range(
-                                0,
-                                Math.min(file.partition().size(), spec.fields().size()))
-                        .anyMatch(i -> isMisread(spec, i, file.partition().get(i, Object.class)));
+        return IntStream.range(
+                        0, Math.min(file.partition().size(), spec.fields().size()))
+                .anyMatch(i -> isMisread(spec, i, file.partition().get(i, Object.class)));
     }
 
     private boolean isMisread(PartitionSpec spec, int place, @Nullable Object value) {
         PartitionField field = spec.fields().get(place);
+        if (value == null
+                && dialect.mayBePython()
+                && dialect != Dialect.PYICEBERG_0_11
+                && (field.transform().isIdentity() || !dialect.isPython())) {
+            return true;
+        }
+        if (dialect.isPython()) {
+            return false;
+        }
         if (field.transform().isIdentity()
                 && wanted.contains(field.sourceId())
                 && metadata.schema().findField(field.sourceId()) == null) {
             return true;
         }
-        return dialect == Dialect.JAVA
+        return dialect.mayBeJava()
                 && (misleading
                         || retyped.contains(field.sourceId())
                         || isNonFinite(value)

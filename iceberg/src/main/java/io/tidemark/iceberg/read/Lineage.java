@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -43,17 +43,17 @@ final class Lineage {
     private final MetadataFolder folder;
     private final boolean barriers;
     private final boolean restingPlaces;
-    private final Predicate<Snapshot> listsDeadRowsAsAdded;
+    private final Function<Snapshot, ManifestLists> listsOf;
     private final List<Listed> chain = new ArrayList<>();
     private final SnapshotTimes times = new SnapshotTimes();
     private boolean begun;
     private boolean cut;
 
-    Lineage(TableState state, MetadataFolder folder, Audience audience, Predicate<Snapshot> listsDeadRowsAsAdded) {
-        this.listsDeadRowsAsAdded = listsDeadRowsAsAdded;
+    Lineage(TableState state, MetadataFolder folder, Audience audience, Function<Snapshot, ManifestLists> listsOf) {
+        this.listsOf = listsOf;
         this.state = state;
         this.folder = folder;
-        this.barriers = audience.history() != Audience.History.NOT_READ;
+        this.barriers = audience.readsIncrementally();
         this.restingPlaces = audience.history() == Audience.History.LONG && audience.readsAddedFiles(state);
     }
 
@@ -71,7 +71,7 @@ final class Lineage {
             addWritersBefore(snapshot, parentMillis);
         }
         if (DataOperations.OVERWRITE.equals(summary.get(OPERATION))) {
-            if (barriers && isUpsert(state, snapshot) && !listsDeadRowsAsAdded.test(snapshot)) {
+            if (barriers && isUpsert(state, snapshot)) {
                 summary.put(OPERATION, DataOperations.APPEND);
                 markLastOverwrite(snapshot, parentMillis);
             }
@@ -80,8 +80,7 @@ final class Lineage {
             addBarrierBefore(snapshot, parentMillis, UNLISTED);
         }
         long millis = times.next(snapshot);
-        // While its id is its instant, a server of 0.3.0 may answer the stream's next load.
-        if (restingPlaces && snapshot.compaction() && snapshot.id() != snapshot.instant()) {
+        if (restingPlaces && snapshot.compaction()) {
             addRestingPlaceBefore(snapshot, millis, manifestList);
         }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(parentIdOf(snapshot)) : lastId();
@@ -99,7 +98,7 @@ final class Lineage {
     }
 
     /** Or a delete by key. Imports with deletes and repairs name their own operation. */
-    private static boolean isUpsert(TableState state, Snapshot snapshot) {
+    static boolean isUpsert(TableState state, Snapshot snapshot) {
         return state.schema().keyed()
                 && !snapshot.compaction()
                 && !snapshot.summary().containsKey(OPERATION);
@@ -135,17 +134,18 @@ final class Lineage {
     }
 
     /**
-     * Spark's stream rests only on an append, and fails once that has expired. This empty one lasts as long as the
+     * Spark's stream rests only on an append, and fails once that has expired. This one of no rows lasts as long as the
      * compaction, whose rows it has. It also has its time, since a stream from its parent's time would start here.
      */
     private void addRestingPlaceBefore(Snapshot compaction, long timeMillis, String manifestList) {
+        long id = (Long.MAX_VALUE - compaction.id()) ^ MARK_BIT;
         chain.add(new Listed(
-                (Long.MAX_VALUE - compaction.id()) ^ MARK_BIT,
+                id,
                 lastId(),
                 compaction.instant() - 1,
                 timeMillis,
-                Map.of(OPERATION, DataOperations.APPEND, BARRIER, "true", "added-data-files", "0"),
-                manifestList,
+                Map.of(OPERATION, DataOperations.APPEND, BARRIER, "true", "added-data-files", "1"),
+                listsOf.apply(compaction).restingPlace(id, manifestList),
                 null));
     }
 

@@ -1,6 +1,9 @@
 package io.tidemark.iceberg.read;
 
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
@@ -11,7 +14,10 @@ import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,18 +35,25 @@ final class ManifestLists {
     private static final String MISREAD_FOR_GOOD =
             "this-snapshot-has-files-that-would-be-misread--read-the-current-one-and-start-streams-after-that.avro";
     private static final String WHOLE = "files";
+    private static final String UNREADABLE = "a-file-that-needs-a-copy-is-damaged--run-tidemark-repair.avro";
     private static final long NO_SNAPSHOT = 0;
+    /** A client that may have no use for manifests does not wait for larger copies. */
+    private static final long AFFORDABLE_COPY_BYTES = 256 << 20;
+
+    private record OwnDeletes(TablePaths origin, long instant) implements CacheKey {}
 
     /**
      * What the lists of one load have in common.
      *
      * @param rewritten the files that readers would misread, and that only earlier snapshots still have
+     * @param substituted see {@link Substitutes}
      */
-    record Load(boolean deletes, boolean python, List<DataFile> rewritten) {
-        static Load of(TableState state, boolean python) {
+    record Load(Audience audience, boolean deletes, List<DataFile> substituted, List<DataFile> rewritten) {
+        static Load of(NodeContext context, TableState state, Audience audience) {
             return new Load(
+                    audience,
                     mayHaveDeletes(state),
-                    python,
+                    new Substitutes(context, state).forManifestsOf(audience),
                     state.files()
                             .with(FileTrait.WITH_QUIRK)
                             .filter(file -> !file.visibleAt(state.instant()))
@@ -71,11 +84,43 @@ final class ManifestLists {
 
     /** All the snapshot's files, unless one of them cannot be handed out. */
     String whole(List<DataFile> unsound) {
+        try {
+            List<DataFile> own = withOwnDeletes();
+            return load.audience.manifests() == Audience.Manifests.ALWAYS
+                            || Substitutes.bytesOf(own) <= AFFORDABLE_COPY_BYTES
+                    ? whole(unsound, own)
+                    : placeholder(true);
+        } catch (DamagedObjectException e) {
+            return unreadable();
+        }
+    }
+
+    /**
+     * No incremental scan applies deletes. So an upsert lists copies in place of the files in which it deleted or replaced
+     * rows of its own.
+     */
+    private List<DataFile> withOwnDeletes() {
+        if (!load.audience.readsIncrementally() || !Lineage.isUpsert(table.state(), snapshot)) {
+            return List.of();
+        }
+        return context.cache()
+                .get(
+                        new OwnDeletes(table.state().paths(), snapshot.instant()),
+                        () -> filesIn(folder, List.of()).addedWithDeadRows(),
+                        files -> Long.BYTES * (long) files.size());
+    }
+
+    /** Whoever reads the snapshot hears of the damage, and a writer need not. */
+    private String unreadable() {
+        return list(nameOf("unreadable"), _ -> missing(UNREADABLE, snapshot.id()));
+    }
+
+    private String whole(List<DataFile> unsound, List<DataFile> own) {
         return unsound.stream()
                 .filter(file -> file.visibleAt(snapshot.instant()))
                 .findFirst()
-                .map(file -> partial("unsound-" + file.id(), HandedFiles.manifestNameFor(file), unsound))
-                .orElseGet(() -> list(nameOf(WHOLE), this::allFiles));
+                .map(file -> partial("unsound-" + file.id(), HandedFiles.manifestNameFor(file), unsound, own))
+                .orElseGet(() -> list(nameOf(WHOLE, own), own, this::allFiles));
     }
 
     /** Also the files that Iceberg readers would misread. Only an export that copies them may get this list. */
@@ -86,10 +131,11 @@ final class ManifestLists {
                         table.state().filesAt(snapshot.instant()).toList(), true));
     }
 
-    /** Makes again what is damaged or missing behind the list of all files, if a client has been given one. */
-    void mendWhole() {
-        if (folder.hasList(nameOf(WHOLE))) {
-            allFiles(new SnapshotFiles(context, table, snapshot, folder.mending(), load.python));
+    /** Makes again what is damaged or missing behind the list of all files, if a client has been given one. It skips the lists in the set, and adds its own. */
+    void mendWhole(Set<String> mended) {
+        List<DataFile> own = withOwnDeletes();
+        if (mended.add(nameOf(WHOLE, own)) && folder.hasList(nameOf(WHOLE, own))) {
+            allFiles(filesIn(folder.mending(), own));
         }
     }
 
@@ -100,39 +146,73 @@ final class ManifestLists {
 
     /** Only the files that the snapshot added, which is all that an incremental reader opens. */
     String added(List<DataFile> unsound) {
-        return partial("added", NO_MANIFESTS, unsound);
+        try {
+            return partial("added", NO_MANIFESTS, unsound, List.of());
+        } catch (DamagedObjectException e) {
+            return unreadable();
+        }
     }
 
     /** No files. One list serves all snapshots, but for those from which an incremental reader would take rows. */
-    String placeholder(boolean readIncrementally, boolean current) {
-        if (!readIncrementally || !Lineage.givesRows(table.state(), snapshot)) {
+    String placeholder(boolean current) {
+        if (!load.audience.readsIncrementally() || !Lineage.givesRows(table.state(), snapshot)) {
             return list(prefix() + "planned-on-the-server.avro", _ -> missing(NO_MANIFESTS, NO_SNAPSHOT));
         }
         // Only the current one must exist, for writers.
         return current ? list(nameOf("planned"), _ -> missing(NO_MANIFESTS, snapshot.id())) : folder.path(NO_ADDED);
     }
 
-    private String partial(String kind, String reason, List<DataFile> unsound) {
+    /**
+     * For the empty append that stands before a compaction: the compaction's files, and one of no rows. Spark's asynchronous
+     * planner waits for ever at an append that has no file.
+     */
+    String restingPlace(long id, String compactionsList) {
+        String name = "resting-" + id + "-" + compactionsList.substring(compactionsList.lastIndexOf('/') + 1);
+        return list(name, _ -> {
+            var empty = folder.emptyFile("no-rows-" + id, table.state().schema().columns());
+            return Stream.concat(
+                            folder.manifestsOf(compactionsList).stream(),
+                            Manifest.of(
+                                            List.of(new Manifest.Entry(empty, snapshot.instant() - 1)),
+                                            table.iceberg(),
+                                            id,
+                                            true)
+                                    .stream()
+                                    .map(folder::manifest))
+                    .toList();
+        });
+    }
+
+    private String partial(String kind, String reason, List<DataFile> unsound, List<DataFile> own) {
         return unsound.stream()
                 .filter(file -> file.addedAt() == snapshot.instant())
                 .findFirst()
                 .map(file -> list(
                         nameOf("added-unsound-" + file.id()),
                         _ -> missing(HandedFiles.manifestNameFor(file), snapshot.id())))
-                .orElseGet(() -> list(nameOf(kind), files -> addedAnd(files, reason)));
+                .orElseGet(() -> list(nameOf(kind, own), own, files -> addedAnd(files, reason)));
     }
 
     private String list(String name, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
-        String path = write(folder, name, manifests);
+        return list(name, List.of(), manifests);
+    }
+
+    private String list(String name, List<DataFile> own, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
+        String path = folder.manifestList(name, () -> manifests.apply(filesIn(folder, own)));
         boolean current = snapshot.instant() == table.snapshots().lastKey();
         return new ListCheck(context, table.state().paths(), folder, current).passes(path)
                 ? path
-                : write(folder.mending(), name, manifests);
+                : folder.mending().manifestList(name, () -> manifests.apply(filesIn(folder.mending(), own)));
     }
 
-    private String write(MetadataFolder into, String name, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
-        return into.manifestList(
-                name, () -> manifests.apply(new SnapshotFiles(context, table, snapshot, into, load.python)));
+    private SnapshotFiles filesIn(MetadataFolder into, List<DataFile> own) {
+        return new SnapshotFiles(context, table, snapshot, into, load.audience.dialect(), idsOfCopies(own));
+    }
+
+    private Set<Long> idsOfCopies(List<DataFile> own) {
+        return Stream.concat(load.substituted.stream().filter(file -> file.visibleAt(snapshot.instant())), own.stream())
+                .map(DataFile::id)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** A purge makes a new snapshot, and changes none that a stream has yet to pass. */
@@ -163,12 +243,16 @@ final class ManifestLists {
                 .toList();
     }
 
+    private String nameOf(String kind, List<DataFile> own) {
+        return nameOf(filesIn(folder, own).guardsName(_ -> true) + kind);
+    }
+
     private String nameOf(String kind) {
         // An id that is an instant comes again after a restore.
         long id = snapshot.id() == snapshot.instant()
                 ? SnapshotIds.fingerprintAt(table.state(), snapshot.instant())
                 : snapshot.id();
-        return prefix() + (load.python ? "python-" : "") + (pastMending ? "past-" : "") + kind + "-" + id + ".avro";
+        return prefix() + (pastMending ? "past-" : "") + kind + "-" + id + ".avro";
     }
 
     /** Lists that releases up to 0.3.0 wrote let some readers pass, so these have other names. */

@@ -25,7 +25,7 @@ record MisreadPartitions(
         HiddenPartitions hidden) {
     private static final int PARALLEL_READS = 32;
 
-    private record Doubt(String path, NestedField column, Object value) {}
+    private record Doubt(String path, NestedField column, Object value, boolean hidden) {}
 
     /** Only its footer says whether a file has a column, so that is read only where the answer matters. */
     void refuse(List<DataFile> files) {
@@ -35,7 +35,7 @@ record MisreadPartitions(
             throw withoutPartition("its _partition and _spec_id");
         }
         List<Doubt> doubts = files.stream()
-                .filter(file -> planning.dialect().needsPlans() || hidden.has(file))
+                .filter(file -> planning.dialect().mayBePython() || hidden.has(file))
                 .flatMap(file -> doubtsOf(file).stream())
                 .toList();
         if (doubts.isEmpty()) {
@@ -46,11 +46,12 @@ record MisreadPartitions(
             List<FileField> fields =
                     planning.context().parquet().fieldsOf(sources.io().locate(doubt.path));
             if (!held.apply(fields).contains(doubt.column.fieldId())) {
-                if (!planning.dialect().needsPlans()) {
+                if (doubt.hidden) {
                     throw withoutPartition(doubt.column.name() + ", which " + doubt.path + " lacks,");
                 }
                 String text = Transforms.identity().toHumanString(doubt.column.type(), doubt.value);
-                throw Dialect.misreadPath(doubt.column.name(), doubt.value, text, doubt.path);
+                throw ErrorCode.INVALID.error(
+                        planning.dialect().misreadPath(doubt.column, doubt.value, text, doubt.path));
             }
             return doubt;
         });
@@ -58,9 +59,9 @@ record MisreadPartitions(
 
     private static RuntimeException withoutPartition(String lost) {
         return ErrorCode.INVALID.error(
-                "Cannot plan a scan whose client would misread a partition of NaN or infinity, or of a changed column: "
+                "Cannot plan a scan whose client would misread a partition of null, NaN or infinity, or of a changed column: "
                         + lost
-                        + " would be lost. Read it through a catalog with warehouse=manifests, or from the source.");
+                        + " would be lost. Read it through a catalog with warehouse=plain, or from the source.");
     }
 
     /** Iceberg may read a dropped column's value as null, so that one always counts as a value. */
@@ -89,8 +90,8 @@ record MisreadPartitions(
             if (field.transform().isIdentity()
                     && columnOf(field, file) instanceof NestedField column
                     && valueOf(file, i, column) instanceof Object value
-                    && (hidden.has(file) || planning.dialect().misreadsIfOnlyInPath(column.name(), value, request))) {
-                doubts.add(new Doubt(file.location(), column, value));
+                    && (hidden.has(file) || planning.dialect().misreadsIfOnlyInPath(column, value, request))) {
+                doubts.add(new Doubt(file.location(), column, value, hidden.has(file)));
             }
         }
         return doubts;

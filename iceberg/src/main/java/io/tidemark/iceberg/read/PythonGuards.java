@@ -3,8 +3,6 @@ package io.tidemark.iceberg.read;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.MetadataFolder;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -13,17 +11,18 @@ import org.apache.iceberg.StructLike;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Delete files that only PyIceberg's manifests have. It finds the rows to delete, overwrite or upsert from manifests even
+ * Delete files for the manifests of a client that may be PyIceberg. It finds the rows to delete, overwrite or upsert from manifests even
  * if it lets the server plan its scans, and opens a file's deletes before the file.
+ * The files that they guard are those with no {@link Substitutes substitute}.
  *
  * @param quirks those of the files that are handed out
  */
-record PythonGuards(IcebergView view, MetadataFolder folder, Map<ParquetSource, String> quirks) {
+record PythonGuards(Dialect dialect, IcebergView view, MetadataFolder folder, Map<ParquetSource, String> quirks) {
     private static final String LOST_VALUE =
-            "pyiceberg-would-take-a-zero-false-or-empty-value-in-a-path-for-null--use-another-client.parquet";
+            "pyiceberg-would-take-a-zero-false-or-empty-value-in-a-path-for-null--other-clients-can-set-warehouse-to-plain.parquet";
 
     Optional<DeleteFile> of(SnapshotFiles.Described file) {
-        if (losesValue(file)) {
+        if (losesValue(dialect, file)) {
             return Optional.of(view.deleteFile(file.data(), folder.path(LOST_VALUE), 1, 1));
         }
         ParquetSource source = file.source().source();
@@ -43,19 +42,8 @@ record PythonGuards(IcebergView view, MetadataFolder folder, Map<ParquetSource, 
                 RoaringBitmap.bitmapOf(file.source().source().rows()));
     }
 
-    static boolean losesValue(SnapshotFiles.Described file) {
+    static boolean losesValue(Dialect dialect, SnapshotFiles.Described file) {
         StructLike partition = file.data().partition();
-        return IntStream.range(0, partition.size()).anyMatch(i -> isFalsy(partition.get(i, Object.class)));
-    }
-
-    private static boolean isFalsy(Object value) {
-        return switch (value) {
-            case CharSequence text -> text.isEmpty();
-            case ByteBuffer bytes -> !bytes.hasRemaining();
-            case Boolean truth -> !truth;
-            case BigDecimal decimal -> decimal.signum() == 0;
-            case Number number -> number.doubleValue() == 0;
-            case null, default -> false;
-        };
+        return IntStream.range(0, partition.size()).anyMatch(i -> dialect.takesForNull(partition.get(i, Object.class)));
     }
 }

@@ -8,19 +8,26 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.engine.plan.Selection;
+import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.expressions.Expression;
@@ -62,6 +69,10 @@ public final class ScanPlanner {
         reply.putArray("file-scan-tasks");
         (snapshotId == null ? table.current() : table.find(snapshotId))
                 .ifPresent(snapshot -> reply.setAll(plan(table, snapshot, request, expression)));
+        if (dialect.mayBePython()) {
+            new OldHandles(context, table.state())
+                    .stop(request, reply, ServedProperties.uuidOf(table.state().id()), 0);
+        }
         return reply;
     }
 
@@ -93,10 +104,25 @@ public final class ScanPlanner {
                 : List.copyOf(selection.filesWithLiveMatches(table.reader(), at));
         List<DataFile> planned =
                 files.stream().map(id -> fileOf(table, snapshot, id)).toList();
-        SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot);
+        SnapshotFiles ofSnapshot = new SnapshotFiles(context, table, snapshot, dialect, Set.of());
         ofSnapshot.refuseMisledFilter(planned, request.path("filter"));
-        dialect.checkReadable(table.state().schema(), ofSnapshot.asInspectedToday(planned), request);
-        return pageAndRest(table, snapshot, files, residual, zeros.checkFiles(table, at, planned));
+        Set<Long> copied =
+                toCopy(ofSnapshot.asInspectedToday(planned), table.state().schema(), asked);
+        return pageAndRest(table, snapshot, files, copied, residual, zeros.checkFiles(table, at, planned));
+    }
+
+    /** The ids of the files that the client would misread. Throws if they are too many to copy. */
+    private Set<Long> toCopy(Stream<DataFile> files, Schema schema, PlanRequest request) {
+        Map<Binding, Optional<String>> objections = new LinkedHashMap<>();
+        List<DataFile> copied = Substitutes.ifAffordable(files.filter(file -> objections
+                .computeIfAbsent(file.source().binding(), _ -> dialect.objectionTo(file.source(), schema, request))
+                .isPresent()));
+        if (copied.isEmpty()) {
+            objections.values().stream().flatMap(Optional::stream).forEach(objection -> {
+                throw ErrorCode.INVALID.error(objection);
+            });
+        }
+        return copied.stream().map(DataFile::id).collect(Collectors.toSet());
     }
 
     /** A file of the matching rows, or none if there are no such rows. Null if whole files are better. */
@@ -125,42 +151,60 @@ public final class ScanPlanner {
                                 != SnapshotIds.fingerprintAt(table.state(), snapshot.instant()))) {
             throw ErrorCode.EXPIRED.error("Cannot finish the plan: its snapshot has expired. Scan again.");
         }
-        return pageAndRest(table, snapshot, files, token.path("filter"), FlinkStop.of(token));
+        Set<Long> copied =
+                token.path("copied").valueStream().map(JsonNode::asLong).collect(Collectors.toSet());
+        return pageAndRest(table, snapshot, files, copied, token.path("filter"), FlinkStop.of(token));
     }
 
     /** Each task and each token repeats the filter. So with a long one a reply has few, and a token leads to further tokens. */
     private ObjectNode pageAndRest(
-            CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter, FlinkStop stop) {
+            CatalogTable table,
+            Snapshot snapshot,
+            List<Long> files,
+            Set<Long> copied,
+            JsonNode filter,
+            FlinkStop stop) {
         int copies = Math.max(
                 2, FILTER_BYTES_PER_LIST / Math.max(1, filter.toString().length()));
         int pageFiles = Math.min(SnapshotFiles.BATCH_FILES, copies);
         int first = Math.min(pageFiles, files.size());
-        ObjectNode reply = page(table, snapshot, files.subList(0, first), filter, stop);
+        ObjectNode reply = page(table, snapshot, files.subList(0, first), copied, filter, stop);
         files.stream()
                 .skip(first)
                 .gather(Gatherers.windowFixed(Math.max(pageFiles, Math.ceilDiv(files.size() - first, copies))))
-                .forEach(rest -> reply.withArray("plan-tasks").add(token(table, snapshot, rest, filter, stop)));
+                .forEach(rest -> reply.withArray("plan-tasks").add(token(table, snapshot, rest, copied, filter, stop)));
         return reply;
     }
 
     private static String token(
-            CatalogTable table, Snapshot snapshot, List<Long> files, JsonNode filter, FlinkStop stop) {
+            CatalogTable table,
+            Snapshot snapshot,
+            List<Long> files,
+            Set<Long> copied,
+            JsonNode filter,
+            FlinkStop stop) {
         ObjectNode token = Json.object().put("table", table.state().id()).put("instant", snapshot.instant());
         token.put("history", SnapshotIds.fingerprintAt(table.state(), snapshot.instant()));
         files.forEach(token.putArray("files")::add);
+        files.stream().filter(copied::contains).forEach(token.putArray("copied")::add);
         stop.writeTo(token);
         return token.set("filter", filter).toString();
     }
 
     private ObjectNode page(
-            CatalogTable table, Snapshot snapshot, List<Long> fileIds, JsonNode filter, FlinkStop stop) {
+            CatalogTable table,
+            Snapshot snapshot,
+            List<Long> fileIds,
+            Set<Long> copied,
+            JsonNode filter,
+            FlinkStop stop) {
         List<DataFile> files =
                 fileIds.stream().map(id -> fileOf(table, snapshot, id)).toList();
         ObjectNode page = Json.object();
         ArrayNode tasks = page.putArray("file-scan-tasks");
         LongFunction<JsonNode> residuals = new Residuals(table, fileIds).of(filter);
         Map<String, Integer> deleteNumbers = new HashMap<>();
-        for (SnapshotFiles.Described file : describe(table, snapshot, files, filter)) {
+        for (SnapshotFiles.Described file : describe(table, snapshot, files, copied, filter)) {
             PartitionSpec spec = table.iceberg().spec(file.data().specId());
             ObjectNode task = addTask(
                     tasks,
@@ -181,8 +225,9 @@ public final class ScanPlanner {
     }
 
     private List<SnapshotFiles.Described> describe(
-            CatalogTable table, Snapshot snapshot, List<DataFile> files, JsonNode filter) {
-        List<SnapshotFiles.Described> described = new SnapshotFiles(context, table, snapshot).describe(files, dialect);
+            CatalogTable table, Snapshot snapshot, List<DataFile> files, Set<Long> copied, JsonNode filter) {
+        List<SnapshotFiles.Described> described =
+                new SnapshotFiles(context, table, snapshot, dialect, copied).describe(files);
         if (!dialect.skipsZerosFor(new ClientSchemas(table.iceberg().icebergSchema()), filter)) {
             return described;
         }
@@ -192,6 +237,7 @@ public final class ScanPlanner {
                         described,
                         PARALLEL_WRITES,
                         file -> file.deletes() != null
+                                        || copied.contains(file.source().id())
                                 ? file
                                 : new SnapshotFiles.Described(
                                         file.source(), file.data(), PythonGuards.againstStatistics(file, folder)));

@@ -6,6 +6,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.MisreadFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -17,13 +18,16 @@ import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -46,7 +50,7 @@ final class SnapshotFiles {
 
     /** Decides a block's manifests. A count of dead rows would not do, since a repair can bring rows back. */
     private record BlockKey(
-            TablePaths origin, String folder, List<Long> fileIds, String deadRows, boolean justAdded, boolean forPython)
+            TablePaths origin, String folder, List<Long> fileIds, String deadRows, boolean justAdded, String guards)
             implements CacheKey {}
 
     record Described(
@@ -58,10 +62,11 @@ final class SnapshotFiles {
     private final CatalogTable table;
     private final Snapshot snapshot;
     private final MetadataFolder folder;
-    private final boolean forPython;
+    private final Dialect dialect;
+    private final Set<Long> copied;
 
     /** For plans, which look at each of their delete files once a minute. */
-    SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot) {
+    SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot, Dialect dialect, Set<Long> copied) {
         this(
                 context,
                 table,
@@ -69,17 +74,24 @@ final class SnapshotFiles {
                 folderOf(context, table, snapshot.timeMillis())
                         .checkingDeletes(TimeUnit.NANOSECONDS.toMinutes(
                                 context.scheduler().nanoTime())),
-                false);
+                dialect,
+                copied);
     }
 
-    /** @param forPython whether its manifests have {@link PythonGuards} */
+    /** @param copied the ids of the files in whose place the client gets a copy of their live rows */
     SnapshotFiles(
-            NodeContext context, CatalogTable table, Snapshot snapshot, MetadataFolder folder, boolean forPython) {
+            NodeContext context,
+            CatalogTable table,
+            Snapshot snapshot,
+            MetadataFolder folder,
+            Dialect dialect,
+            Set<Long> copied) {
         this.context = context;
         this.table = table;
         this.snapshot = snapshot;
         this.folder = folder;
-        this.forPython = forPython;
+        this.dialect = dialect;
+        this.copied = copied;
     }
 
     static MetadataFolder folderOf(NodeContext context, CatalogTable table, long snapshotMillis) {
@@ -91,7 +103,7 @@ final class SnapshotFiles {
      * For a plan. For Java, files with few dead rows share a delete file, since a write for each would take longer than
      * the rest. Polars, which plans through PyIceberg, fails on such a file.
      */
-    List<Described> describe(List<DataFile> files, Dialect dialect) {
+    List<Described> describe(List<DataFile> files) {
         new HandedFiles(context).requireUnchanged(files);
         mixedTimes().ifPresent(why -> {
             throw ErrorCode.INVALID.error(why);
@@ -99,8 +111,14 @@ final class SnapshotFiles {
         misread(files.stream()).forEach(SnapshotFiles::refuse);
         Map<Long, RoaringBitmap> dead = new HashMap<>(deadPositions(files));
         dead.values().removeIf(RoaringBitmap::isEmpty);
-        if (dialect != Dialect.JAVA) {
-            return describe(files, dead);
+        if (dialect != Dialect.JAVA || !copied.isEmpty()) {
+            return context.scheduler()
+                    .map(
+                            files,
+                            PARALLEL_WRITES,
+                            file -> isCopied(file)
+                                    ? describeCopy(file, deadOf(file, dead), true)
+                                    : describe(file, deadOf(file, dead)));
         }
         Map<Long, Described> withDeletes = new HashMap<>();
         context.scheduler()
@@ -245,7 +263,12 @@ final class SnapshotFiles {
         Map<Long, List<DataFile>> blocks = files.stream()
                 .collect(Collectors.groupingBy(file -> file.id() / BATCH_FILES, TreeMap::new, Collectors.toList()));
         return blocks.values().stream()
-                .map(block -> withDeletes ? manifestsOfBlock(block) : writeManifests(block, Map.of()))
+                .map(block -> withDeletes
+                        ? manifestsOfBlock(block)
+                        : writeManifests(
+                                block,
+                                deadPositions(
+                                        block.stream().filter(this::isCopied).toList())))
                 .flatMap(List::stream)
                 .toList();
     }
@@ -259,7 +282,7 @@ final class SnapshotFiles {
                 MetadataFolder.digest(
                         block.stream().map(file -> deadOf(file, dead)).toList()),
                 block.getLast().addedAt() == snapshot.instant(),
-                forPython);
+                guardsName(id -> id / BATCH_FILES == block.getFirst().id() / BATCH_FILES));
         long bytes = CACHED_BYTES_PER_FILE * block.size();
         if (folder.isMending()) {
             context.cache().put(key, writeManifests(block, dead), bytes);
@@ -270,7 +293,9 @@ final class SnapshotFiles {
     private List<Manifest.Stored> writeManifests(List<DataFile> block, Map<Long, RoaringBitmap> dead) {
         List<Manifest.Entry> added = new ArrayList<>();
         List<Manifest.Entry> existing = new ArrayList<>();
-        PythonGuards guards = forPython ? new PythonGuards(table.iceberg(), folder, quirksOf(block.stream())) : null;
+        boolean forPython = dialect.mayBePython();
+        PythonGuards guards =
+                forPython ? new PythonGuards(dialect, table.iceberg(), folder, quirksOf(block.stream())) : null;
         List<Described> described = describe(block, dead);
         for (Described file :
                 forPython ? context.scheduler().map(described, PARALLEL_WRITES, this::avoidable) : described) {
@@ -279,7 +304,7 @@ final class SnapshotFiles {
             if (file.deletes != null) {
                 existing.add(new Manifest.Entry(file.deletes, addedAt));
             }
-            if (guards != null) {
+            if (guards != null && !isCopied(file.source)) {
                 guards.of(file).ifPresent(guard -> existing.add(new Manifest.Entry(guard, addedAt)));
             }
         }
@@ -294,7 +319,7 @@ final class SnapshotFiles {
 
     /** PyIceberg fails on a file whose path it would misread, so a filter must be able to keep it from that file. */
     private Described avoidable(Described file) {
-        return PythonGuards.losesValue(file)
+        return !isCopied(file.source) && PythonGuards.losesValue(dialect, file)
                 ? new Described(
                         file.source,
                         new FooterBounds(context, table.iceberg()).addTo(file.data, file.source.source()),
@@ -309,7 +334,46 @@ final class SnapshotFiles {
                 : instant;
     }
 
+    /** Tells apart the manifests that differ in their guards, or in their copies of the files with these ids. */
+    String guardsName(LongPredicate ids) {
+        List<Long> copies = copied.stream().filter(ids::test).sorted().toList();
+        return (dialect.takesForNull(0) ? "python-" : dialect.mayBePython() ? "arrow-" : "")
+                + (copies.isEmpty()
+                        ? ""
+                        : "copies-" + MetadataFolder.digest(copies.toString().getBytes(StandardCharsets.UTF_8)) + "-");
+    }
+
+    /** The files that the snapshot added, if it deleted or replaced rows of them itself. */
+    List<DataFile> addedWithDeadRows() {
+        List<DataFile> added = List.copyOf(table.state().files().addedAt(snapshot.instant()));
+        Map<Long, RoaringBitmap> dead = deadPositions(added);
+        return added.stream().filter(file -> !deadOf(file, dead).isEmpty()).toList();
+    }
+
+    private boolean isCopied(DataFile file) {
+        return copied.contains(file.id());
+    }
+
+    /**
+     * In a manifest it keeps the file's partition, and so its place among the snapshot's files, by which a stream counts. Java would
+     * compare a partition of a UUID or a floating-point number wrongly, and cannot parse some.
+     */
+    private Described describeCopy(DataFile file, RoaringBitmap dead, boolean forPlan) {
+        FileCopies.Copy copy = new FileCopies(context, table.reader().source(), table.state()).of(file, dead);
+        Map<Integer, String> constants = file.source().binding().constants();
+        boolean bare = forPlan
+                || constants.keySet().stream()
+                        .anyMatch(id -> SourceFilter.isMisjudged(
+                                table.iceberg().icebergSchema().findType(id)));
+        String path = IcebergPaths.of(context.store(), copy.location());
+        return new Described(
+                file, table.iceberg().dataFile(path, copy.size(), copy.rows(), bare ? Map.of() : constants), null);
+    }
+
     private Described describe(DataFile file, RoaringBitmap dead) {
+        if (isCopied(file)) {
+            return describeCopy(file, dead, false);
+        }
         ParquetSource source = file.source();
         org.apache.iceberg.DataFile data = table.iceberg()
                 .dataFile(

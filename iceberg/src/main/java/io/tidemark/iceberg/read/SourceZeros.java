@@ -4,6 +4,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;

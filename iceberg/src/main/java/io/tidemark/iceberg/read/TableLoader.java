@@ -19,8 +19,10 @@ import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.DataOperations;
 
@@ -73,16 +75,22 @@ public final class TableLoader {
             throw e;
         }
         table.current().ifPresent(snapshot -> {
-            for (boolean python : List.of(false, true)) {
-                new ManifestLists(context, table, snapshot, ManifestLists.Load.of(table.state(), python)).mendWhole();
+            Set<String> mended = new HashSet<>();
+            for (Dialect dialect : Dialect.values()) {
+                for (Audience.Manifests manifests : Audience.Manifests.values()) {
+                    for (Audience.History history : List.of(Audience.History.NOT_READ, Audience.History.LATEST)) {
+                        var load = ManifestLists.Load.of(
+                                context, table.state(), new Audience(manifests, history, dialect));
+                        new ManifestLists(context, table, snapshot, load).mendWhole(mended);
+                    }
+                }
             }
         });
     }
 
     /** Whether a Java client that asked for manifests must still let the server plan, since only a plan guards it. */
     public boolean needsPlans(Server server, String name) {
-        return new OddValues(context)
-                .misleadJava(CatalogTable.open(server, name).state());
+        return new Substitutes(context, CatalogTable.open(server, name).state()).leaveJavaMisled();
     }
 
     /**
@@ -95,11 +103,15 @@ public final class TableLoader {
         ObjectNode etags = new HandedFiles(context).etags(table);
         ObjectNode metadata = load(server, name, Audience.EXPORT).metadata().deepCopy();
         table.current().ifPresent(snapshot -> {
-            SnapshotFiles files = new SnapshotFiles(context, table, snapshot);
+            SnapshotFiles files = new SnapshotFiles(context, table, snapshot, Dialect.PLAIN, Set.of());
             boolean misread = files.needsCopiesForExport(copies);
             metadata.set(ExportInventory.FIELD, files.inventory(misread));
             if (misread) {
-                String list = new ManifestLists(context, table, snapshot, ManifestLists.Load.of(table.state(), false))
+                String list = new ManifestLists(
+                                context,
+                                table,
+                                snapshot,
+                                ManifestLists.Load.of(context, table.state(), Audience.EXPORT))
                         .forCopies();
                 metadata.path("snapshots")
                         .valueStream()
@@ -118,32 +130,27 @@ public final class TableLoader {
         List<Snapshot> addedOnly = snapshots.subList(0, firstWhole).stream()
                 .filter(snapshot -> worthAnAddedList(table.state(), snapshot, audience))
                 .toList();
-        ManifestLists.Load common = ManifestLists.Load.of(table.state(), audience.python());
+        ManifestLists.Load common = ManifestLists.Load.of(context, table.state(), audience);
         Function<Snapshot, ManifestLists> listsOf = snapshot -> new ManifestLists(context, table, snapshot, common);
         Map<Long, String> lists = writeLists(table.state(), listsOf, whole, addedOnly);
 
         MetadataFolder folder = SnapshotFiles.folderOf(
                 context, table, table.current().map(Snapshot::timeMillis).orElse(0L));
-        Lineage lineage = new Lineage(
-                table.state(),
-                folder,
-                audience,
-                snapshot -> whole.contains(snapshot) && new OwnDeletes(context, table).mayBeIn(snapshot));
-        boolean incremental = audience.history() != Audience.History.NOT_READ;
+        Lineage lineage = new Lineage(table.state(), folder, audience, listsOf);
         for (Snapshot snapshot : snapshots) {
             lineage.add(
                     snapshot,
                     lists.computeIfAbsent(
                             snapshot.instant(),
-                            _ -> listsOf.apply(snapshot)
-                                    .placeholder(incremental, snapshot.equals(snapshots.getLast()))));
+                            _ -> listsOf.apply(snapshot).placeholder(snapshot.equals(snapshots.getLast()))));
         }
         long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
         JsonNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
         byte[] json = Json.bytes(metadata);
         // Clients notice a change by this location, and only those that read manifests ever open it.
         return new Loaded(
-                withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json), metadata);
+                withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json),
+                PythonMetadata.addedTo((ObjectNode) metadata, audience.dialect()));
     }
 
     /** A large import would hold up the loads of every client, for the few that read it incrementally. */

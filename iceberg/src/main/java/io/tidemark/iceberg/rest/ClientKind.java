@@ -18,14 +18,16 @@ enum ClientKind {
     PLANNING,
     /** As {@link #PLANNING}, but it asked for the table's own files, and never for copies of rows. */
     FILES,
-    /** It may or may not be able to let the server plan. */
+    /** It reads manifests, unless it is a PyIceberg that does not say so. */
     UNKNOWN,
     /** It said that it only writes. */
     WRITER,
     /** It asked for manifests, and is not offered planning. */
     MANIFESTS,
     /** As {@link #MANIFESTS}, with a long history. */
-    STREAMS;
+    STREAMS,
+    /** As {@link #MANIFESTS}, and it said that it needs no guards against other clients' faults. */
+    PLAIN;
 
     /** Why a client asks for a table's metadata. */
     enum Occasion {
@@ -43,17 +45,25 @@ enum ClientKind {
 
     /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
     static final Map<String, ClientKind> WAREHOUSES =
-            Map.of("files", FILES, "manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER);
+            Map.of("files", FILES, "manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER, "plain", PLAIN);
 
     private static final String VERSION_HEADER = "x-client-version";
     private static final String JAVA = "Apache Iceberg";
     private static final String PYTHON = "PyIceberg";
     private static final Pattern VERSION = Pattern.compile("(" + JAVA + "|" + PYTHON + ") ([0-9]{1,4})\\.([0-9]{1,4})");
-    private static final Pattern EARLIER_PYTHON = Pattern.compile(PYTHON + "/0\\.([0-9]|10)\\.");
 
-    /** Empty leaves the choice to the client. */
+    /** What a table's configuration says. Iceberg Java goes by that, and PyIceberg up to 0.12 by its catalog's. */
     Optional<Boolean> plansOnServer() {
-        return this == UNKNOWN ? Optional.empty() : Optional.of(this == PLANNING || this == FILES || this == WRITER);
+        return Optional.of(this == PLANNING || this == FILES || this == WRITER);
+    }
+
+    /** For the catalog's configuration. */
+    Map<String, String> planningOptions(Dialect dialect) {
+        return dialect.mayBePython() && this != PLAIN
+                ? Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server")
+                : Map.of(
+                        "rest-scan-planning-enabled",
+                        String.valueOf(plansOnServer().orElseThrow()));
     }
 
     Audience audience(Dialect dialect, Occasion occasion) {
@@ -61,15 +71,18 @@ enum ClientKind {
             // Trino sends its library's version, and then plans from the manifests of the table that it has opened.
             case PLANNING, FILES -> occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
             case WRITER -> Manifests.OF_SMALL_TABLES;
-            case UNKNOWN, MANIFESTS, STREAMS -> Manifests.ALWAYS;
+            case UNKNOWN, MANIFESTS, STREAMS, PLAIN -> Manifests.ALWAYS;
         };
         History history = switch (this) {
             case WRITER -> History.REFUSED;
             case STREAMS -> History.LONG;
-            case PLANNING, FILES, UNKNOWN, MANIFESTS -> occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
+            case PLANNING, FILES, UNKNOWN, MANIFESTS, PLAIN ->
+                occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
         };
         return new Audience(
-                manifests, dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history, dialect.isPython());
+                manifests,
+                dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history,
+                this == PLAIN ? Dialect.PLAIN : dialect);
     }
 
     static ClientKind ofWarehouse(String warehouse) {
@@ -82,14 +95,26 @@ enum ClientKind {
     }
 
     static Dialect dialectOf(Map<String, String> headers) {
-        String version = headers.getOrDefault(VERSION_HEADER, "");
-        if (version.startsWith(PYTHON + " 0.11.")) {
+        String release = releaseOf(headers);
+        if (release.startsWith(PYTHON + " 0.11.")) {
             return Dialect.PYICEBERG_0_11;
         }
-        if (EARLIER_PYTHON.matcher(headers.getOrDefault("user-agent", "")).lookingAt()) {
-            return Dialect.EARLIER_PYICEBERG;
+        if (release.startsWith(PYTHON + " 0.12.")) {
+            return Dialect.PYICEBERG_0_12;
         }
-        return version.startsWith(JAVA) ? Dialect.JAVA : Dialect.STANDARD;
+        if (release.startsWith(PYTHON)) {
+            return Dialect.PYICEBERG;
+        }
+        return release.startsWith(JAVA) ? Dialect.JAVA : Dialect.UNKNOWN;
+    }
+
+    /** PyIceberg also names itself as the user agent, and before 0.11 only there. */
+    private static String releaseOf(Map<String, String> headers) {
+        String agent = headers.getOrDefault("user-agent", "");
+        return agent.regionMatches(true, 0, PYTHON + "/", 0, PYTHON.length() + 1)
+                        && !headers.getOrDefault(VERSION_HEADER, "").startsWith(PYTHON)
+                ? PYTHON + " " + agent.substring(PYTHON.length() + 1)
+                : headers.getOrDefault(VERSION_HEADER, "");
     }
 
     static ClientKind of(Map<String, String> headers) {
@@ -106,7 +131,7 @@ enum ClientKind {
     }
 
     private static boolean isAtLeast(Map<String, String> headers, String library, int major, int minor) {
-        Matcher version = VERSION.matcher(headers.getOrDefault(VERSION_HEADER, ""));
+        Matcher version = VERSION.matcher(releaseOf(headers));
         if (!version.lookingAt() || !version.group(1).equals(library)) {
             return false;
         }

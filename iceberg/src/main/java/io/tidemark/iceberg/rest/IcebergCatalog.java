@@ -272,9 +272,7 @@ public final class IcebergCatalog {
         ObjectNode config = Json.object();
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
-        client.plansOnServer()
-                .map(plans -> plans || dialect.needsPlans())
-                .ifPresent(plans -> overrides.put("rest-scan-planning-enabled", String.valueOf(plans)));
+        client.planningOptions(dialect).forEach(overrides::put);
         if (!unset) {
             overrides.put("prefix", warehouse);
         }
@@ -387,7 +385,8 @@ public final class IcebergCatalog {
         Optional<FollowedTable> followed = followed(table);
         if (followed.isPresent()) {
             ClientKind client = followed.get().isBetterPlannedBy(call.dialect) ? ClientKind.MANIFESTS : call.client;
-            return loaded(followed.get().metadata(), followed.get().metadataLocation(), client);
+            return loaded(
+                    followed.get().metadataFor(call.dialect), followed.get().metadataLocation(), client);
         }
         if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -136,21 +137,35 @@ class IcebergCatalogTest {
     void aMistypedWarehouseIsRefused() {
         Reply reply = get("/v1/config", Map.of("warehouse", "manifest"), "");
         assertThat(reply.status()).isEqualTo(400);
-        assertThat(reply.body()).asString().contains("'manifest'", "manifests, streams, writers");
+        assertThat(reply.body()).asString().contains("'manifest'", "manifests, plain, streams, writers");
         assertThat(get("/v1/config", Map.of("warehouse", "default"), "").status())
                 .isEqualTo(200);
     }
 
     @ParameterizedTest
-    @CsvSource({"'', false", "Apache Iceberg 1.10.0, false", "Apache Iceberg 1.11.0, true", "PyIceberg 0.11.1, true"})
-    void onlyClientsThatCanPlanOnTheServerAreToldTo(String release, boolean told) {
+    @CsvSource({
+        "'', true, client",
+        "Apache Iceberg 1.10.0, false, client",
+        "Apache Iceberg 1.11.0, false, server",
+        "PyIceberg 0.11.1, true, server",
+        "PyIceberg 0.12.0, true, server",
+        "PyIceberg 3.0.0, true, server"
+    })
+    void whoeverMayBePyIcebergIsToldToPlanByItsCatalogAndOthersByTheTable(
+            String release, boolean byCatalog, String byTable) {
         post("/default/tables", "{'name': 't', " + SCHEMA + "}");
-        for (String path : List.of("/v1/config", "/v1/namespaces/default/tables/t")) {
-            Reply reply = get(path, Map.of(), release);
-            assertThat(reply.status()).isEqualTo(200);
-            assertThat(new String(reply.body(), StandardCharsets.UTF_8).contains("scan-planning"))
-                    .isEqualTo(told);
-        }
+        assertThat(jsonOf(get("/v1/config", Map.of(), release))
+                        .at("/overrides/scan-planning-mode")
+                        .asText())
+                .isEqualTo(byCatalog ? "server" : "");
+        assertThat(jsonOf(get("/v1/namespaces/default/tables/t", Map.of(), release))
+                        .at("/config/scan-planning-mode")
+                        .asText())
+                .isEqualTo(byTable);
+    }
+
+    private static JsonNode jsonOf(Reply reply) {
+        return Json.parse(new String(reply.body(), StandardCharsets.UTF_8));
     }
 
     private List<String> manifestsOf(String table) {

@@ -1,14 +1,13 @@
-package io.tidemark.iceberg.read;
+package io.tidemark.engine.plan;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -16,12 +15,16 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the values that Iceberg Java orders otherwise than engines do. Statistics do not show them, so columns are read. */
-record OddValues(NodeContext context) {
+/**
+ * Finds the values that readers in Java order otherwise than engines do, and so skip row groups wrongly by. Statistics do
+ * not show them, so columns are read.
+ */
+public record OddValues(NodeContext context) {
     private static final int PARALLEL_READS = 8;
     private static final int FILES_AT_A_TIME = 64;
 
@@ -36,63 +39,79 @@ record OddValues(NodeContext context) {
 
     private record Holds(ParquetSource origin, Column column, Kind kind) implements CacheKey {}
 
-    /** Whether a Java client that reads the table's manifests may miss or swap values. It reads our own files rightly. */
-    boolean misleadJava(TableState state) {
-        List<ParquetSource> foreign = state.filesAt(state.instant())
-                .map(DataFile::source)
-                .filter(file -> file.etag() != null)
-                .toList();
-        List<Column> floating = columnsWith(state, OddValues::isFloating);
-        return foreign.stream().anyMatch(file -> file.binding().displaced())
-                || (!foreign.isEmpty()
-                        && !columnsWith(state, Type.Primitive.UUID::equals).isEmpty())
-                || areTooMany(foreign.stream().mapToLong(ParquetSource::rows), floating.size())
-                || (!floating.isEmpty()
-                        && !firstAmong(foreign, file -> mayHoldAny(file, floating))
-                                .isEmpty());
+    private record UuidBounds(ParquetSource origin, List<Column> columns) implements CacheKey {}
+
+    /** Whether another writer's file can have such a value at all. */
+    public static boolean canBeIn(Schema schema) {
+        return !columnsWith(schema, type -> isFloating(type) || type == Type.Primitive.UUID)
+                .isEmpty();
     }
 
-    static boolean areTooMany(LongStream rowsOfFiles, int columns) {
+    /**
+     * Tests whether one of these files would mislead such a reader, which our own never do. Where they have too many
+     * floating-point values to read, only their footers are judged.
+     */
+    public Predicate<ParquetSource> misleadingAmong(List<ParquetSource> files, Schema schema) {
+        List<Column> uuids = columnsWith(schema, Type.Primitive.UUID::equals);
+        List<Column> floating = columnsWith(schema, OddValues::isFloating);
+        boolean searched = !areTooMany(
+                files.stream().filter(OddValues::isForeign).mapToLong(ParquetSource::rows), floating.size());
+        return file -> isForeign(file) && misleads(file, uuids, searched ? floating : List.of());
+    }
+
+    public List<ParquetSource> misleading(List<ParquetSource> files, Schema schema) {
+        return canBeIn(schema) ? passing(files, misleadingAmong(files, schema)) : List.of();
+    }
+
+    public static boolean isForeign(ParquetSource file) {
+        return file.etag() != null;
+    }
+
+    public static boolean areTooMany(LongStream rowsOfFiles, int columns) {
         return columns * rowsOfFiles.map(rows -> VALUES_PER_FILE + rows).sum() > MOST_VALUES;
     }
 
     /** It reads the whole column, and remembers the answer. */
-    boolean holdsNegativeZero(ParquetSource file, Column column) {
+    public boolean holdsNegativeZero(ParquetSource file, Column column) {
         return holds(file, column, Kind.NEGATIVE_ZERO);
     }
 
-    boolean holdsLiveNegativeZero(ParquetSource file, Column column, IntPredicate dead) {
+    public boolean holdsLiveNegativeZero(ParquetSource file, Column column, IntPredicate dead) {
         return read(file, column, Kind.NEGATIVE_ZERO, dead);
     }
 
-    /** Some of the items that pass the test, if any does. */
-    <T> List<T> firstAmong(List<T> items, Predicate<T> test) {
+    public <T> boolean anyPasses(List<T> items, Predicate<T> test) {
         return items.stream()
                 .gather(Gatherers.windowFixed(FILES_AT_A_TIME))
-                .map(batch ->
-                        context
-                                .scheduler()
-                                .map(batch, PARALLEL_READS, item -> test.test(item) ? List.of(item) : List.<T>of())
-                                .stream()
-                                .flatMap(List::stream)
-                                .toList())
-                .filter(found -> !found.isEmpty())
-                .findFirst()
-                .orElse(List.of());
+                .anyMatch(batch -> !passing(batch, test).isEmpty());
     }
 
-    static boolean isFloating(Type type) {
+    private <T> List<T> passing(List<T> items, Predicate<T> test) {
+        List<Boolean> passed = context.scheduler().map(items, PARALLEL_READS, test::test);
+        return IntStream.range(0, items.size())
+                .filter(passed::get)
+                .mapToObj(items::get)
+                .toList();
+    }
+
+    public static boolean isFloating(Type type) {
         return type == Type.Primitive.FLOAT || type == Type.Primitive.DOUBLE;
     }
 
-    private boolean mayHoldAny(ParquetSource file, List<Column> columns) {
+    private boolean misleads(ParquetSource file, List<Column> uuids, List<Column> floating) {
         try {
-            return columns.stream()
-                    .anyMatch(column -> holds(file, column, Kind.NAN) || holdsNegativeZero(file, column));
+            return (!uuids.isEmpty() && hasUuidBounds(file, uuids))
+                    || floating.stream()
+                            .anyMatch(column -> holds(file, column, Kind.NAN) || holdsNegativeZero(file, column));
         } catch (DamagedObjectException e) {
-            // A load also serves writers. A plan names the file.
-            return true;
+            // Whoever reads the file hears of that, and it must not stop a writer's load or a purge.
+            return false;
         }
+    }
+
+    private boolean hasUuidBounds(ParquetSource file, List<Column> columns) {
+        return context.cache()
+                .get(new UuidBounds(file, columns), () -> context.parquet().hasUuidBounds(file, columns), _ -> 0);
     }
 
     private boolean holds(ParquetSource file, Column column, Kind kind) {
@@ -133,8 +152,8 @@ record OddValues(NodeContext context) {
         };
     }
 
-    private static List<Column> columnsWith(TableState state, Predicate<Type> leaf) {
-        return state.schema().columns().stream()
+    private static List<Column> columnsWith(Schema schema, Predicate<Type> leaf) {
+        return schema.columns().stream()
                 .filter(column -> filterableTypes(column.type()).anyMatch(leaf))
                 .toList();
     }

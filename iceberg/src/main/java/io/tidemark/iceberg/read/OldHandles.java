@@ -1,0 +1,57 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.CacheKey;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
+import io.tidemark.iceberg.metadata.IcebergView;
+import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * PyIceberg's request for a plan names neither a snapshot nor the table's id. So its handle of a dropped table would read
+ * the next table of that name, under the old columns. Such a table's plans therefore begin with a file of no rows, whose one
+ * column has no field id and a name that only this table's mapping knows.
+ */
+record OldHandles(NodeContext context, TableState state) {
+    private static final int NO_FIELD_ID = -1;
+
+    private record HadForerunner(TablePaths origin) implements CacheKey {}
+
+    /** @param specId that of a spec with no fields */
+    void stop(JsonNode request, ObjectNode plan, String tableUuid, int specId) {
+        if (request.hasNonNull("snapshot-id") || !hadForerunner()) {
+            return;
+        }
+        String name = PythonMetadata.identityOf(tableUuid);
+        Schema schema = new Schema(List.of(), List.of());
+        // It sorts after the folders of hours, so it lasts as long as the table.
+        var file = new MetadataFolder(
+                        context.store(), context.cache(), state.paths().iceberg(), new IcebergView(schema, Map.of()))
+                .emptyFile(name, List.of(new Column(NO_FIELD_ID, name, Type.Primitive.LONG, false)));
+        ObjectNode described = (ObjectNode) Dialect.PYICEBERG.toJson(file, PartitionSpec.unpartitioned());
+        ObjectNode task = plan.withArray("file-scan-tasks").insertObject(0);
+        task.set("data-file", described.put("spec-id", specId));
+        // A count opens a file only if its task has a filter.
+        task.put("residual-filter", false);
+    }
+
+    private boolean hadForerunner() {
+        return context.cache()
+                .get(
+                        new HadForerunner(state.paths()),
+                        () -> new Catalog(context.store())
+                                .latest(state.name())
+                                .filter(entry -> entry.generation() == 0)
+                                .isEmpty(),
+                        _ -> 0);
+    }
+}

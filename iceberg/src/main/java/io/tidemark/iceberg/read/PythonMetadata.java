@@ -1,0 +1,71 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.iceberg.metadata.Json;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.TableProperties;
+
+/** What a load tells PyIceberg beside the table's metadata, to make up for what it leaves out of plans. */
+final class PythonMetadata {
+    /** No table has these ids. */
+    private static final int NO_SCHEMA = -2;
+
+    private static final int NO_COLUMN = Integer.MAX_VALUE - 1000;
+
+    private PythonMetadata() {}
+
+    static ObjectNode addedTo(ObjectNode metadata, Dialect dialect) {
+        // Java reads files with no field ids otherwise once a table has any mapping.
+        if (dialect.isPython()
+                || (dialect.mayBePython() && metadata.path("properties").has(TableProperties.DEFAULT_NAME_MAPPING))) {
+            addIdentity(metadata);
+        }
+        if (dialect.isPython()) {
+            addSchemaWithNoBounds(metadata);
+        }
+        return metadata;
+    }
+
+    /** A name that only this table's mapping has. See {@link OldHandles}. */
+    static String identityOf(String tableUuid) {
+        return "the-table-was-made-again--load-it-again--" + tableUuid;
+    }
+
+    private static void addIdentity(ObjectNode metadata) {
+        ObjectNode properties = metadata.withObjectProperty("properties");
+        if (Json.parse(properties.path(TableProperties.DEFAULT_NAME_MAPPING).asText("[]"))
+                instanceof ArrayNode mapping) {
+            mapping.addObject()
+                    .put("field-id", NO_COLUMN)
+                    .putArray("names")
+                    .add(identityOf(metadata.path("table-uuid").asText()));
+            properties.put(TableProperties.DEFAULT_NAME_MAPPING, mapping.toString());
+        }
+    }
+
+    /**
+     * PyIceberg drops a plan's bounds, and Polars fails on their absence unless the column once had a type with none. It
+     * would then refuse a partition's values for the column, so those columns are left out.
+     */
+    private static void addSchemaWithNoBounds(ObjectNode metadata) {
+        Set<Integer> ids = new TreeSet<>();
+        metadata.path("schemas")
+                .forEach(schema -> schema.path("fields")
+                        .forEach(field -> ids.add(field.path("id").asInt())));
+        metadata.path("partition-specs").findParents("transform").stream()
+                .filter(field -> field.path("transform").asText().equals("identity"))
+                .forEach(field -> ids.remove(field.path("source-id").asInt()));
+        ArrayNode fields = metadata.withArray("schemas")
+                .insertObject(0)
+                .put("type", "struct")
+                .put("schema-id", NO_SCHEMA)
+                .putArray("fields");
+        ids.forEach(id -> fields.addObject()
+                .put("id", id)
+                .put("name", "column-" + id)
+                .put("required", false)
+                .put("type", "double"));
+    }
+}

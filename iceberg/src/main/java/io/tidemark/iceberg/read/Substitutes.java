@@ -1,0 +1,87 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.plan.OddValues;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the files in whose place a client gets {@link FileCopies}, which every reader reads rightly. The client waits for
+ * them, so they are few. Beyond that it is refused what it would misread through us, and keeps the faults that it has on any
+ * table.
+ */
+record Substitutes(NodeContext context, TableState state) {
+    private static final int MOST_FILES = 256;
+    private static final long MOST_BYTES = 64 << 20;
+
+    /** For manifests, which must be right for any query. */
+    List<DataFile> forManifestsOf(Audience audience) {
+        Dialect dialect = audience.dialect();
+        // Other Java clients scan by a plan, or are engines with a reader of their own.
+        boolean javaScans = dialect.mayBeJava() && audience.manifests() == Audience.Manifests.ALWAYS;
+        return Stream.concat(
+                        dialect.mayBePython() ? withValuesInPaths().stream() : Stream.empty(),
+                        javaScans ? misreadByJava().stream() : Stream.empty())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether a Java client that reads manifests would miss or swap values of a file that has no substitute. */
+    boolean leaveJavaMisled() {
+        Set<DataFile> copied = Set.copyOf(misreadByJava());
+        List<ParquetSource> others = state.filesAt(state.instant())
+                .filter(file -> !copied.contains(file))
+                .map(DataFile::source)
+                .filter(OddValues::isForeign)
+                .toList();
+        OddValues odd = new OddValues(context);
+        // One writer's files are alike, so the first ones speak for a table of more footers than a load can read.
+        return others.stream().anyMatch(file -> file.binding().displaced())
+                || (OddValues.canBeIn(state.schema())
+                        && odd.anyPasses(
+                                others.stream()
+                                        .limit(Audience.AFFORDABLE_FILES / 4)
+                                        .toList(),
+                                odd.misleadingAmong(others, state.schema())));
+    }
+
+    /** None of the files, if they are too many. */
+    static List<DataFile> ifAffordable(Stream<DataFile> files) {
+        List<DataFile> first = files.limit(MOST_FILES + 1).toList();
+        return first.size() <= MOST_FILES && bytesOf(first) <= MOST_BYTES ? first : List.of();
+    }
+
+    static long bytesOf(List<DataFile> files) {
+        return files.stream().mapToLong(file -> file.source().size()).sum();
+    }
+
+    private List<DataFile> withValuesInPaths() {
+        return PathColumns.of(state.header().properties()).isEmpty()
+                ? List.of()
+                : ifAffordable(state.files().with(FileTrait.WITH_PATH_VALUES));
+    }
+
+    /** Appended files are judged apart, so that a growing table does not lose the copies of its imports. */
+    private List<DataFile> misreadByJava() {
+        boolean odd = OddValues.canBeIn(state.schema());
+        List<DataFile> suspects = Stream.of(true, false)
+                .flatMap(imported -> ifAffordable(state.files()
+                                .all()
+                                .filter(file -> OddValues.isForeign(file.source())
+                                        && file.source().outsideStore() == imported
+                                        && (odd || file.source().binding().displaced())))
+                        .stream())
+                .toList();
+        Set<ParquetSource> misleading = Set.copyOf(new OddValues(context)
+                .misleading(suspects.stream().map(DataFile::source).toList(), state.schema()));
+        return suspects.stream()
+                .filter(file -> file.source().binding().displaced() || misleading.contains(file.source()))
+                .toList();
+    }
+}
