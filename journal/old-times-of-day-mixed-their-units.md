@@ -23,3 +23,7 @@ By their footers alone, a table whose two units 0.3.0 converted rightly would be
 Both were checked on the real releases. For `operator/60`, 0.3.0 stored the very same bytes for an upload of 01:00 in nanoseconds and for one of the plain number 3,600,000,000. For `operator/47`, its compaction wrote the very same bytes from
 the two files of times and from two files of those plain numbers. Each second table is right, so nothing in the rows can tell. Only the originals of `operator/47` differ, which their owner may delete once they are released. A guard that read them
 would also refuse a table that was mended by writing its rows again, so it stays unbuilt.
+
+**Later: a refusal for `operator/60`.** The argument above shows that the two tables cannot be told apart, and so that the right answer cannot be known. That calls for an error, and not for silence.
+Refusing every such table that has had a write would also stop those that followed the advice of 0.4.0 and wrote plain numbers. But 0.4.0 refuses the upload that mixes, so only rows from before the table's rise to level 3 are in doubt,
+and the header has that instant. Such a column is refused until the owner sets `tidemark.times-confirmed`. It costs no request. `TimeUnitsTest` sets that instant by hand, so no test needs an old release.

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class TimeUnits {
     /** Followed by a unit and a field, it names the instant from which the table has had such values. */
     public static final String PREFIX = "tidemark.time-unit.";
+
+    /** With the value "true", the owner says that the plain numbers of earlier releases are in the imported files' unit. */
+    public static final String CONFIRMED = "tidemark.times-confirmed";
+
+    /** The unit of numbers that a release before 0.4.0 wrote. It may have made them from times of any unit. */
+    private static final String UNKNOWN = "unknown";
 
     private static final int PARALLEL_READS = 32;
     private static final int CACHED_BYTES = 256;
@@ -72,9 +80,12 @@ public final class TimeUnits {
             return Optional.empty();
         }
         Map<String, String> units = new HashMap<>();
+        Set<String> doubted = new TreeSet<>();
         for (Map.Entry<Use, Long> since : uses(table).entrySet()) {
             Use use = since.getKey();
-            if (since.getValue() <= instant
+            if (since.getValue() <= instant && fields.contains(use.field) && use.unit.equals(UNKNOWN)) {
+                doubted.add(use.field);
+            } else if (since.getValue() <= instant
                     && fields.contains(use.field)
                     && units.putIfAbsent(use.field, use.unit) instanceof String other) {
                 // The rows of one unit may all be replaced by the next read.
@@ -85,7 +96,18 @@ public final class TimeUnits {
                                 + ", since release 0.1.0 kept each file's unit. Import the files into a new table, or write those rows again and run `tidemark compact`.");
             }
         }
-        return Optional.empty();
+        doubted.retainAll(units.keySet());
+        if (doubted.isEmpty() || "true".equals(table.header().properties().get(CONFIRMED))) {
+            return Optional.empty();
+        }
+        known = null;
+        String field = doubted.iterator().next();
+        return Optional.of(
+                "Cannot read '" + field + "' of table '" + table.name()
+                        + "': release 0.1.0 imported times of day that count " + units.get(field)
+                        + ", and a release before 0.4.0 wrote other rows, whose times may count another unit. If they all count "
+                        + units.get(field) + ", set the table's property `" + CONFIRMED
+                        + "` to true through the Iceberg catalog. Otherwise write those rows again and run `tidemark compact`.");
     }
 
     /** Whether times that are added now would have another unit than some of the table's. */
@@ -111,10 +133,16 @@ public final class TimeUnits {
     /** The properties that must be set before these files are rewritten, which leaves only their numbers. */
     public Map<String, String> notesFor(TableState table, List<DataFile> inputs) {
         List<DataFile> foreign = inputs.stream().filter(TimeUnits::mayHoldTimes).toList();
+        boolean unchecked = inputs.stream().anyMatch(file -> isUnchecked(table, file));
         Map<Use, Long> noted = noted(table);
         Map<String, String> notes = new TreeMap<>();
-        if (!foreign.isEmpty() && (!noted.isEmpty() || table.retainedFiles().anyMatch(TimeUnits::isOld))) {
-            read(table, foreign).forEach((use, since) -> {
+        if ((unchecked || !foreign.isEmpty())
+                && (!noted.isEmpty() || table.retainedFiles().anyMatch(TimeUnits::isOld))) {
+            Map<Use, Long> found = read(table, foreign);
+            if (unchecked) {
+                join(found, unknownAmong(table, inputs.stream(), uses(table).keySet()));
+            }
+            found.forEach((use, since) -> {
                 if (since < noted.getOrDefault(use, Long.MAX_VALUE)) {
                     notes.put(use.property(), since.toString());
                 }
@@ -138,11 +166,37 @@ public final class TimeUnits {
                     .filter(file -> mayHoldTimes(file) && !isOld(file))
                     .toList();
             join(since, read(table, later));
+            join(
+                    since,
+                    unknownAmong(
+                            table,
+                            table.retainedFiles(before == null ? 0 : before.nextFileId, Long.MAX_VALUE),
+                            since.keySet()));
         } else {
             since.clear();
         }
         known = new Survey(table.files().nextId(), since);
         return since;
+    }
+
+    /** Beside microseconds there is no doubt, since that is what any later release made of a time. */
+    private static Map<Use, Long> unknownAmong(TableState table, Stream<DataFile> files, Set<Use> others) {
+        Map<Use, Long> since = new HashMap<>();
+        files.filter(file -> isUnchecked(table, file))
+                .mapToLong(DataFile::addedAt)
+                .min()
+                .ifPresent(first -> others.stream()
+                        .filter(TimeUnits::isOdd)
+                        .forEach(odd -> since.put(new Use(odd.field, UNKNOWN), first)));
+        return since;
+    }
+
+    /** Whether a release that let uploads mix units may have written it. None ran once the table's ids were derived. */
+    private static boolean isUnchecked(TableState table, DataFile file) {
+        return file.source().etag() == null
+                && file.deadRows() < file.rows()
+                && !(table.header().properties().get(SnapshotIds.DERIVED_FROM) instanceof String from
+                        && file.addedAt() >= Long.parseLong(from));
     }
 
     private Map<Use, Long> ofOldFiles(TableState table) {
@@ -214,7 +268,7 @@ public final class TimeUnits {
     }
 
     private static boolean isOdd(Use use) {
-        return !use.unit.equals(TimesOfDay.MICROSECONDS);
+        return !use.unit.equals(TimesOfDay.MICROSECONDS) && !use.unit.equals(UNKNOWN);
     }
 
     private static boolean isOld(DataFile file) {

@@ -12,6 +12,8 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
@@ -22,6 +24,8 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -31,7 +35,9 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -152,6 +158,64 @@ class TimeUnitsTest {
         }
 
         assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000);
+    }
+
+    @Test
+    void numbersThatAnEarlierReleaseWroteBesideOldNanosecondsAreRefusedUntilTheOwnerConfirmsThem() {
+        long before = importAsTheFirstRelease(List.of("ns"));
+        upgradedAfter(write(NANOSECONDS / 1000));
+
+        assertThatThrownBy(() -> times(ReadOptions.LATEST)).hasMessageContainingAll("'at'", TimeUnits.CONFIRMED);
+        assertThat(values("id", ReadOptions.LATEST)).hasSize(2);
+        assertThat(times(ReadOptions.LATEST.withAt(before))).containsExactly(NANOSECONDS);
+
+        try (Worker worker = new Worker(node, "worker", 2)) {
+            worker.start();
+            server.execute("t", new Compact(false));
+        }
+        server.execute("t", new Clean(0L, false));
+        TableReader restarted = new TableReader(node, server.reader("t").source());
+        assertThatThrownBy(() -> restarted.scan(ReadOptions.LATEST)).hasMessageContaining(TimeUnits.CONFIRMED);
+
+        set(TimeUnits.CONFIRMED, "true");
+        assertThat(times(ReadOptions.LATEST)).hasSize(2);
+    }
+
+    @Test
+    void numbersThatWereWrittenAfterTheUpgradeAreTrusted() {
+        upgradedAfter(importAsTheFirstRelease(List.of("ns")));
+        write(NANOSECONDS);
+
+        assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS, NANOSECONDS);
+    }
+
+    @Test
+    void earlierNumbersBesideOldMicrosecondsAreTrusted() {
+        importAsTheFirstRelease(List.of("us"));
+        upgradedAfter(write(NANOSECONDS / 1000));
+
+        assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000, NANOSECONDS / 1000);
+    }
+
+    private long write(long time) {
+        String part = new PartWriter(store, scheduler)
+                .write(
+                        server.table("t").spec(),
+                        PartKind.ROWS,
+                        List.<Object[]>of(new Object[] {2L, time}).iterator());
+        return server.execute("t", new Commit(part, List.of(part), List.of(), false));
+    }
+
+    /** Leaves the mark that the rise to level 3 leaves on an old table. */
+    private void upgradedAfter(long instant) {
+        set(SnapshotIds.DERIVED_FROM, Long.toString(instant + 1));
+    }
+
+    private void set(String property, String value) {
+        Command alter = leader -> leader.term()
+                .record(new TableAltered(null, Map.of(property, value), List.of()))
+                .instant();
+        server.execute("t", alter);
     }
 
     private byte[] handle(byte[] message) {

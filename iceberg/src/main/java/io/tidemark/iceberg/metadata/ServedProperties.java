@@ -2,6 +2,7 @@ package io.tidemark.iceberg.metadata;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.TableHeader;
@@ -81,7 +82,8 @@ public final class ServedProperties {
 
     private static boolean settable(String name, String value) {
         if (name.startsWith("tidemark.")) {
-            return name.equals(REBASE_APPENDS) && List.of("true", "false").contains(value);
+            return List.of(REBASE_APPENDS, TimeUnits.CONFIRMED).contains(name)
+                    && List.of("true", "false").contains(value);
         }
         return !PLACES.contains(name)
                 && !name.startsWith("encryption.")
