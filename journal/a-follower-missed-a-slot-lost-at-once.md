@@ -20,5 +20,16 @@ No lookup took over 50 ms during those takeovers. Lookups at thousands a second 
 
 **Tests.** Four cases of `LostObjectsTest`, from `aReaderWithNoPauseMissesASlotThatIsLostAtOnce` on. The mutation `witness-read` removes this question too.
 
-**Left.** With a separate log store the gap stays (`known-bugs/operator/63`). A commit is acknowledged before its witness there, so for a moment nothing but the sequencer knows of the slot. To close it, every commit and every read would have to wait
-for the main store, and that store's absence or load would stop both, which a log store exists to prevent. A second witness in the log store would not, but adds a put to each slot and a folder to that store's layout. It was not built.
+## With a separate log store
+
+At first the gap stayed there, since a commit was acknowledged before its witness. Waiting for the main store's witness would let that store's load or absence stop commits and reads, which a log store exists to prevent.
+
+So the log store has a second witness, which commits wait for and reads ask. The main store's stays, and is not awaited: it also shows a log store that has gone back, and is the only one that release 0.4.0 knows.
+
+It costs one put for each slot and one GET for each confirmation, both beside the check of the boundary, so no round trip in turn. Loading a table, and a commit after a second's quiet, take one more listing beside the others.
+The mutation `second-witness` removes the wait.
+
+## A third round trip on S3
+
+"It adds no round trip" was wrong for S3. A `HEAD` has no body, so its 404 may be a gateway's, and the store confirmed it with a GET. Only names below `log/` went straight to the GET. With 250 ms added to each request, a cached lookup took three
+round trips. Witnesses now go straight to the GET too, and it takes two. `S3BadRepliesTest` counts the requests.

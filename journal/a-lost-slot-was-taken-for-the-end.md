@@ -25,10 +25,27 @@ Only memory outside the stores can tell, such as the instant that a writer was g
 
 These are missed by choice, since closing them would tie each commit or read to another request:
 
-- A last slot that is lost before its witness lands, if the sequencer dies too. With one store the reply waits for the witness, unless that takes over 250 ms. With a log store it does not wait, since commits would then slow down with the main store during a build.
+- A last slot that is lost before its witness lands, if the sequencer dies too. With one store the reply waits for the witness, unless that takes over 250 ms. A log store has [a witness of its own](a-follower-missed-a-slot-lost-at-once.md#with-a-separate-log-store) for that.
 - The last slots of a sequencer of 0.3.0.
-- For one read, a slot or boundary that is lost within a second of being written, [in a separate log store](a-follower-missed-a-slot-lost-at-once.md). The next ping, or the check before a takeover, finds it.
 - A catalog entry that is lost with its live name. With over 1,000 tables the list of names is kept for 10 s, so a table that is younger is not covered yet.
+
+## Memory outside the stores
+
+Each server now notes the newest slot of each table in its `--dir`, and a load that falls short of the note is `damaged`.
+
+| Option | Verdict |
+| --- | --- |
+| A synced note that commits wait for | A busy or hanging disk would stall commits, for the sake of a cache. |
+| A note each second | It misses the last commits, which are those that get lost. |
+| Void the notes at a clean stop | The old way of giving up slots would go on working, but a loss during the stop would be silent. |
+| **One thread overwrites 17 bytes, starting beside the witness** | Chosen. It takes no request to a store, and nothing waits for it. |
+
+A note counts only in its [era](a-restore-uses-instants-again.md), so a restore voids it. Giving up slots by hand looks exactly like this loss, and so now needs `tidemark restored`.
+
+The Java client remembers the highest instant of each table whose id it knows. Sending that in a header would make a follower confirm the log twice whenever a client reads its own write. So the client compares for itself, and asks for
+the table only after a reply has gone backwards. A commit that shows the loss has happened all the same, so it is reported as done and the next call fails.
+
+**Left.** Servers do not share their notes, and a client sees nothing once the log has grown past its instant again.
 
 ## Cost
 

@@ -1,19 +1,44 @@
-# A restore uses instants again
+# A restore used instants again
 
-**Found by** an outside test of backups (`known-bugs/operator/42`). It is open. The first option below was built and given up. The others were weighed by reasoning.
+**Found by** an outside test of backups. A client held instant 5, the store was restored to instant 3, and two commits later a read at 5 gave other rows.
 
-A restored store has the very bytes of one whose nodes were stopped at the backup, so [no node can tell](a-lost-slot-was-taken-for-the-end.md#what-no-witness-can-catch) a restore from a restart. A request with `at` has nothing but a number.
-So whatever a restore does to avoid the lost numbers, every restart must do too.
+## The wrong guess
 
-| Option | Why not |
+We held that no node can tell a restore from a restart, since the bytes are the same, and that every restart would therefore have to skip ahead. That was built: after a plain restart the commit after instant 3 got
+1,799,384,515,031,001, and a read at 4 failed. It broke programs that count through instants after every failover, and was dropped.
+
+The bytes are the same, but what the store says of them is not. A restore puts objects there anew.
+
+## Seeing a restore
+
+| What to compare | Verdict |
 | --- | --- |
-| Each takeover skips ahead, to a number from the clock, and reads inside the gap are refused | Every failover and every waking table would skip. Programs that read at each number between two instants work in 0.3.0, and would fail or never end. A clock that is behind would repeat numbers all the same. It changes what a fence computes, so it needs level 3, which a new cluster lacks for five minutes. |
-| A digest of the history beside each instant | It is how [snapshots' ids and page tokens](snapshot-ids-came-again.md) are safe. For `at` it is a new interface, and bare numbers stay as they are. |
-| A command that the operator runs after a restore | It guards only those who run it, and it too must guess how far the lost history went. |
-| A note in a node's `--dir` | A node may come back with an empty disk, and after a disaster it does. |
+| The ETag of `layout/claim` | On S3 it is a digest of the bytes. In a folder a copy keeps the time, and can get the same inode. |
+| The claim's inode and change time, or `LastModified` | It sees the runbook's restore. But a `chmod` changes it, and `rsync` or a plain `rclone sync` leaves an unchanged object alone. |
+| A note in a node's `--dir` | After a disaster the disk is empty. |
+| **The inode and birth time, or `LastModified`, of a canary that each start of a server replaces** | Chosen. A backup is taken with the nodes stopped, so any lost history began with a start that deleted the backup's canary. Whatever tool restores must put it back. |
 
-## The attempt
+A file system with no birth times falls back on the change time. A false alarm there, or from a damaged record, costs one skip and no readable history.
+A snapshot of a disk, and a log that is cut back by hand, leave the canary alone. They need `tidemark restored`. A server that still has its [notes](a-lost-slot-was-taken-for-the-end.md#memory-outside-the-stores) asks for that by name.
 
-Each fence but a table's first skipped to the clock's microseconds, and reads inside the gap were refused. The script and its control passed. But after a plain restart, the commit after instant 3 got 1,799,384,515,031,001 and not 6, and a read
-at 4 got `invalid`, where it had given the rows. Reading any number in a gap must fail, since any of them may be one that a lost history gave out. That breaks "a lookup at any retained instant" for programs that count through instants, after
-every failover and every rest, to guard those that keep an instant across a restore. So the fix is worse than the bug, and it was not kept.
+## How far to skip
+
+| Option | Verdict |
+| --- | --- |
+| By the milliseconds since the table's last record | Numbers stay shorter. But a followed table takes a thousand instants at a step, so a lost history can outrun it, and each table must record its era. |
+| By a fixed amount | Two restores of one backup land on the same number. |
+| **To the clock's microseconds** | Chosen. One number serves the whole store: a fence skips if its table is below it. A first restore is safe with any clock, and a later one needs only a clock that has moved on. |
+
+Tables that are created later start there too, which is right for a name that the lost history had also created. The numbers fit the 16 digits of uploads' names, and are exact as doubles.
+
+`SnapshotIds` said that no instant reaches 2^32. At 50 instants a second that fails after 2.7 years with no restore at all. Nothing rested on it but the chance that a random id equals its own instant, which is the same at any height.
+
+A table that has rested since an upgrade is still at level 3, where a fence cannot skip. So its level rises in the fence's own slot, if the nodes have agreed on 4.
+
+## Cost
+
+A server's start takes eight small requests in turn, and a commit or a read none. A read at a past instant takes one more search in the table's history.
+
+**Left.** A backup of release 0.4.0 has no canary, so its restore looks like an upgrade.
+
+**Tests.** `ErasTest` and `SetbackTest`. Each simulated run may end with two restores of one backup (`Setbacks`), and five mutations remove the rules.

@@ -4,6 +4,7 @@ import io.tidemark.bench.BenchCommand;
 import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.cluster.InitCommand;
+import io.tidemark.cli.cluster.RestoredCommand;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.iceberg.ExportCommand;
 import io.tidemark.cli.index.IndexCommand;
@@ -56,6 +57,7 @@ public final class Main implements Terminal.Owner {
             CleanCommand.class,
             UnerasedCommand.class,
             RepairCommand.class,
+            RestoredCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class);
 

@@ -98,13 +98,12 @@ public final class Index {
 
     /** Throws {@code not_ready} unless the index is ready, and {@code expired} for an instant past the retention. */
     public Rows lookup(Match match, Read read) {
-        return ResumingReply.open(servers, read, options -> lookupCall(match, options), Rows::new);
+        return table.read(read, options -> lookupCall(match, options), Rows::new);
     }
 
     /** A lookup as the bytes of a file. */
     public Download download(Match match, Read read, String mediaType) {
-        return ResumingReply.open(
-                servers, read, options -> lookupCall(match, options).accepting(mediaType), Download::new);
+        return table.read(read, options -> lookupCall(match, options).accepting(mediaType), Download::new);
     }
 
     public Count count(Match match, Read read) {

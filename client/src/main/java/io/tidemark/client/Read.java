@@ -91,6 +91,11 @@ public final class Read {
         return !options.has("columns") && !options.has("addresses");
     }
 
+    /** Whether it must see every commit that was acknowledged before it. */
+    boolean isFresh() {
+        return Stream.of("at", "at_time", "snapshot_id", "max_lag_ms", "after").noneMatch(options::has);
+    }
+
     boolean isByTime() {
         return options.has("at_time");
     }

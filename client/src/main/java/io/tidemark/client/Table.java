@@ -16,6 +16,8 @@ import io.tidemark.format.schema.Types;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +32,21 @@ public final class Table {
     private final String name;
     private final String path;
     private final WritePath writes;
+    private final GivenInstants given;
 
-    Table(Servers servers, Scheduler scheduler, @Nullable ObjectStore store, String name) {
+    Table(
+            Servers servers,
+            Scheduler scheduler,
+            @Nullable ObjectStore store,
+            String name,
+            Map<String, GivenInstants> given) {
         this.servers = servers;
         this.scheduler = scheduler;
         this.store = store;
         this.name = name;
         this.path = "/v1/tables/" + Call.escape(name);
         this.writes = servers.writePath(name);
+        this.given = given.computeIfAbsent(name, unused -> new GivenInstants(() -> servers.json(Call.get(path))));
     }
 
     public String name() {
@@ -45,7 +54,9 @@ public final class Table {
     }
 
     public TableInfo info() {
-        return Json.as(TableInfo.class, servers.json(Call.get(path)));
+        TableInfo info = Json.as(TableInfo.class, servers.json(Call.get(path)));
+        given.identify(info.id());
+        return info;
     }
 
     /** Confirms types that were taken from a file, so that 007 is 7 and a time with no zone is UTC. */
@@ -122,12 +133,12 @@ public final class Table {
 
     /** Reads the table with no index. Throws {@code expired} for an instant past the retention. */
     public Rows scan(Read read) {
-        return ResumingReply.open(servers, read, this::scanCall, Rows::new);
+        return read(read, this::scanCall, Rows::new);
     }
 
     /** A scan as the bytes of a file. */
     public Download download(Read read, String mediaType) {
-        return ResumingReply.open(servers, read, options -> scanCall(options).accepting(mediaType), Download::new);
+        return read(read, options -> scanCall(options).accepting(mediaType), Download::new);
     }
 
     /** Starts a build and returns at once. Throws {@code exists} if the name is in use. */
@@ -239,7 +250,20 @@ public final class Table {
     }
 
     TableSpec spec() {
-        return Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
+        TableSpec spec = Json.as(TableSpec.class, servers.json(Call.get(path + "/spec")));
+        given.identify(spec.id());
+        return spec;
+    }
+
+    <T> T read(Read read, Function<Read, Call> call, ResumingReply.Reader<T> reader) {
+        GivenInstants.Request request = given.begin();
+        return ResumingReply.open(servers, read, call, body -> {
+            if (read.isFresh() && !request.accepts(body.instant())) {
+                body.close();
+                throw request.loss();
+            }
+            return reader.read(body);
+        });
     }
 
     private TableSpec specForWriter(String knownId) {
@@ -262,8 +286,15 @@ public final class Table {
 
     private CommitOutcome outcome(String requestId, Call commit) {
         try {
+            GivenInstants.Request request = given.begin();
             JsonNode reply = writes.commit(commit);
             JsonNode instant = reply.path("instant");
+            // This commit has happened all the same, so the next call is the first to fail.
+            if (instant.isIntegralNumber()
+                    && !reply.path("repeated").asBoolean()
+                    && !request.accepts(instant.asLong())) {
+                LOG.error("{}", request.loss().getMessage());
+            }
             if (reply.path("unchecked_keys").asBoolean()) {
                 LOG.warn(
                         "The first import into {} was too large to be checked for duplicate keys. A record-key index counts them.",

@@ -14,6 +14,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class TidemarkClient implements AutoCloseable {
     private final SystemScheduler scheduler = new SystemScheduler();
 
+    private final Map<String, GivenInstants> givenInstants = new ConcurrentHashMap<>();
     private final Servers servers;
     private final @Nullable ObjectStore store;
 
@@ -136,7 +139,7 @@ public final class TidemarkClient implements AutoCloseable {
 
     /** A handle; no request is made. */
     public Table table(String name) {
-        return new Table(servers, scheduler, store, name);
+        return new Table(servers, scheduler, store, name, givenInstants);
     }
 
     public List<String> tableNames() {

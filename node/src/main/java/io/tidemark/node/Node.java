@@ -30,6 +30,8 @@ import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ClusterStore;
+import io.tidemark.store.Era;
+import io.tidemark.store.Eras;
 import io.tidemark.store.FolderMark;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
@@ -43,6 +45,9 @@ import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.DelayedStore;
 import io.tidemark.store.wrapper.HedgedStore;
 import io.tidemark.store.wrapper.NearStore;
+import io.tidemark.timeline.log.FolderSlotNotes;
+import io.tidemark.timeline.log.LogMemory;
+import io.tidemark.timeline.log.SlotNotes;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -53,6 +58,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -195,6 +201,7 @@ public final class Node implements AutoCloseable {
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         Supplier<Optional<String>> unfitness = Optional::empty;
+        LongSupplier unreadableTables = () -> 0;
         Runnable onceServing = () -> {};
         if (options.role.serves()) {
             Spool spool = new Spool(Optional.ofNullable(options.dir));
@@ -202,7 +209,10 @@ public final class Node implements AutoCloseable {
             Roster roster = options.levels.roster(scheduler, nodeHeader);
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
-            Server server = new Server(context, url, imports, roster);
+            Eras eras = new Eras(cluster, scheduler);
+            Era era = storeWait.retrying(eras::join, eras::join);
+            SlotNotes notes = options.dir == null ? SlotNotes.NONE : new FolderSlotNotes(options.dir, era, scheduler);
+            Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
@@ -231,6 +241,7 @@ public final class Node implements AutoCloseable {
             onceServing = heartbeats::start;
             handOver = server::handOver;
             unfitness = server::unfitness;
+            unreadableTables = server::unreadableTables;
             needsServerWarmUp = () -> server.knownTables().stream()
                     .allMatch(table -> table.indexes().isEmpty());
         }
@@ -252,7 +263,7 @@ public final class Node implements AutoCloseable {
             stops.push(worker::close);
             worker.start();
         }
-        routes.add(new HealthRoute(cluster.health(), unfitness).route());
+        routes.add(new HealthRoute(cluster.health(), unfitness, unreadableTables).route());
         http.serve(new PeerGate(proofs, scheduler).guarding(routes));
         onceServing.run();
         LOG.info(

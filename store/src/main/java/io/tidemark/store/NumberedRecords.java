@@ -36,13 +36,19 @@ record NumberedRecords<T>(ObjectStore store, String folder, Envelope format, Cla
 
     /** Does nothing if another record has followed those that were listed. */
     void append(List<ObjectInfo> listed, T next) {
-        long number =
-                listed.isEmpty() ? 1 : Long.parseLong(listed.get(0).location().substring(folder.length())) + 1;
         try {
-            store.putIfAbsent(
-                    folder + String.format(Locale.ROOT, "%010d", number), format.seal(JSON.writeValueAsBytes(next)));
+            store.putIfAbsent(folder + digits(numberOf(listed) + 1), format.seal(JSON.writeValueAsBytes(next)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** That of the newest, or 0. */
+    long numberOf(List<ObjectInfo> listed) {
+        return listed.isEmpty() ? 0 : Long.parseLong(listed.get(0).location().substring(folder.length()));
+    }
+
+    static String digits(long number) {
+        return String.format(Locale.ROOT, "%010d", number);
     }
 }

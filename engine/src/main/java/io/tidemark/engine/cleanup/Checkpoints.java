@@ -30,6 +30,7 @@ public final class Checkpoints {
     private final Timeline timeline;
     private volatile @Nullable Checkpoint last;
     private volatile long lastNanos;
+    private volatile @Nullable Long sweptNanos;
     private volatile long writtenInstant;
 
     public Checkpoints(Term term, Timeline timeline) {
@@ -94,7 +95,14 @@ public final class Checkpoints {
         write(head);
         // The boundary stays one checkpoint behind, so that followers go on reading slots.
         if (previous.slot() > 1) {
-            timeline.log().trimThrough(previous.slot());
+            // What lies below the boundary is rare and slow to list, but must be erased too.
+            if (sweptNanos instanceof Long swept
+                    && term.scheduler().since(swept).compareTo(longestInterval(head)) < 0) {
+                timeline.log().trimFromBoundaryThrough(previous.slot());
+            } else {
+                sweptNanos = term.scheduler().nanoTime();
+                timeline.log().trimThrough(previous.slot());
+            }
         }
     }
 

@@ -7,8 +7,10 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.StoreTrouble;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -16,8 +18,9 @@ import java.util.function.Supplier;
  * take them all out of service, so it only shows in the reply.
  *
  * @param unfitness why the node's server has stood down, if it has
+ * @param unreadableTables only their number is told, since this route needs no token
  */
-public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitness) {
+public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitness, LongSupplier unreadableTables) {
     /** Tells whoever started this node that it, and no other, has the port. */
     public static final String PID_HEADER = "Tidemark-Pid";
 
@@ -41,12 +44,14 @@ public record HealthRoute(StoreHealth stores, Supplier<Optional<String>> unfitne
         if (problem.isPresent()) {
             throw ErrorCode.UNAVAILABLE.error(problem.get());
         }
-        return troubles.isEmpty()
+        List<String> problems =
+                new ArrayList<>(troubles.stream().map(StoreTrouble::problem).toList());
+        long unreadable = unreadableTables.getAsLong();
+        if (unreadable > 0) {
+            problems.add("This server cannot read the logs of " + unreadable + " table(s)");
+        }
+        return problems.isEmpty()
                 ? Json.object().put("status", "ready")
-                : Json.object()
-                        .put("status", "degraded")
-                        .putPOJO(
-                                "problems",
-                                troubles.stream().map(StoreTrouble::problem).toList());
+                : Json.object().put("status", "degraded").putPOJO("problems", problems);
     }
 }

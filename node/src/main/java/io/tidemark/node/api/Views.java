@@ -62,6 +62,9 @@ record Views(Server server, boolean hasWorkers) {
             view.set(
                     "follows", FollowRoutes.view(following, server.source(table).lag()));
         }
+        if (server.restoredInstant() > 0) {
+            view.put("restored_instant", server.restoredInstant());
+        }
         view.set("last_takeover", takeover(table.leader().lastTakeover()));
         return view.set("indexes", indexes(table));
     }

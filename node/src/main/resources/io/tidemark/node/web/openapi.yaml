@@ -800,6 +800,7 @@ components:
             handed_over: {type: boolean, description: False if the old sequencer fell silent}
         instant: {$ref: "#/components/schemas/Long", description: "The latest instant"}
         oldest_instant: {$ref: "#/components/schemas/Long", description: "The oldest instant that can still be read"}
+        restored_instant: {$ref: "#/components/schemas/Long", description: "If the store was ever restored, where instants went on after the last time"}
         files: {$ref: "#/components/schemas/Long", description: "The data files at the latest instant"}
         stored_rows: {$ref: "#/components/schemas/Long", description: "Replaced rows count until they are compacted"}
         bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}

@@ -38,6 +38,7 @@ public final class Losses {
             List<Runnable> kinds =
                     List.of(this::loseNewestSlots, this::loseCatalogEntry, this::loseBoundary, this::loseFence);
             cluster.world().dice().oneOf(kinds).run();
+            new Setbacks(client.process(), cluster.world().dice(), table.header()).tryOne();
         }
     }
 

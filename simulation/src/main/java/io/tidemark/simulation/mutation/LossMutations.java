@@ -16,8 +16,43 @@ final class LossMutations {
                     "witness-read",
                     "A log that ends before its witness is damaged",
                     "Ignore the witness",
-                    new Edit("LossCheck", "log.witness().highest()", "0"),
-                    new Edit("LossCheck", "log.witness().has(slot)", "false")),
+                    new Edit("LossCheck", "witness.highest()", "0"),
+                    new Edit("LossCheck", "log.nearWitness().has(slot)", "false")),
+            new Mutation(
+                    "second-witness",
+                    "A separate log store has a witness of its own, which commits wait for",
+                    "Wait for none",
+                    new Edit("Sequencer", "witness.equals(log.nearWitness())", "false")),
+            new Mutation(
+                    "slot-notes",
+                    "A log that ends before a server's own note is damaged",
+                    "Ignore the note",
+                    new Edit("LossCheck", "log.highestNoted()", "0")),
+            new Mutation(
+                    "restore-seen",
+                    "A canary that was put back begins an era",
+                    "Go by its presence",
+                    new Edit("Eras", ".equals(Optional.of(entry.arrival()))", ".isPresent()")),
+            new Mutation(
+                    "canary-renewed",
+                    "Each start replaces the canary, so that any restore must put it back",
+                    "Keep it",
+                    new Edit("Eras", "return append(listed, last.get().era());", "return last.get().era();")),
+            new Mutation(
+                    "restore-voids-notes",
+                    "A restore voids the servers' notes",
+                    "Keep the era's id",
+                    new Edit("Eras", "new Era(scheduler.uniqueName(), firstInstant)", "new Era(\"\", firstInstant)")),
+            new Mutation(
+                    "restore-skips",
+                    "A table's first fence after a restore skips the lost instants",
+                    "Go on from the backup's",
+                    new Edit("Fenced", "skipTo > draft.instant", "false")),
+            new Mutation(
+                    "skipped-instants",
+                    "An instant that a restore has skipped cannot be read",
+                    "Read it as the backup's state",
+                    new Edit("TableState", "next.getValue().backupInstant() < at", "false")),
             new Mutation(
                     "lost-boundary",
                     "A checkpoint shows a trim whose boundary was lost",

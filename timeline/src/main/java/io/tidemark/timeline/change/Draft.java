@@ -75,8 +75,10 @@ public final class Draft {
         long time = history.isEmpty()
                 ? timeMillis
                 : Math.max(timeMillis, history.lastEntry().getValue().timeMillis());
+        long backupInstant = kind == Event.Kind.RESTORE ? before.instant() : 0;
         history = history.plus(
-                instant, new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller));
+                instant,
+                new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller, backupInstant));
     }
 
     void noteWrite(SnapshotTerms terms) {

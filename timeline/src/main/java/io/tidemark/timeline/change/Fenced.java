@@ -1,11 +1,23 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 
-/** A server takes over as sequencer. The old one's jobs end with it, so their pins do too, but not those of readers. An empty URL says that it has left. */
-public record Fenced(String url) implements Change {
+/**
+ * A server takes over as sequencer. The old one's jobs end with it, so their pins do too, but not those of readers.
+ *
+ * @param url empty to say that it has left
+ * @param skipTo after a restore, this record's instant. A lost history may have given out those that it passes over.
+ */
+public record Fenced(String url, @Since(Fenced.SKIP_LEVEL) long skipTo) implements Change {
+    public static final int SKIP_LEVEL = 4;
+
+    public Fenced(String url) {
+        this(url, 0);
+    }
+
     @Override
     public Verdict decide(TableState state) {
         return Verdict.RECORD;
@@ -13,12 +25,18 @@ public record Fenced(String url) implements Change {
 
     @Override
     public void apply(Draft draft) {
+        boolean skips = skipTo > draft.instant;
+        if (skips) {
+            draft.skipTo(skipTo);
+        }
         draft.leader = draft.leader.succeededBy(url, draft.instant, draft.timeMillis);
         draft.pins = draft.pins.minusAll(draft.pins.values().stream()
                 .filter(pin -> pin.kind() != Pin.Kind.LEASED)
                 .map(Pin::id)
                 .toList());
-        if (!url.isEmpty()) {
+        if (skips) {
+            draft.note(Event.Kind.RESTORE, url);
+        } else if (!url.isEmpty()) {
             draft.note(Event.Kind.FENCE, url);
         }
     }

@@ -3,8 +3,10 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,18 @@ final class LossCheck {
     /** One round of watching a sequencer that is silent, with its waits for the ping and the witness. */
     private static final Duration LONGEST_STEP = Duration.ofSeconds(3);
 
+    /** After that, a log that has a witness is read beside its listing. */
+    private static final Duration LISTING_WAIT = Duration.ofSeconds(2);
+
     private final TableLog log;
     private final Scheduler scheduler;
 
-    /** With a separate log store, commits are acknowledged before their witness, and reads do without the main store. */
-    private final boolean witnessedAtOnce;
+    /** Reads and takeovers then do without the main store while it is away. */
+    private final boolean separateStore;
 
     private final AtomicLong mustReach = new AtomicLong();
+    private volatile boolean hasWitness;
+    private volatile CompletableFuture<?> overdueListing = CompletableFuture.completedFuture(true);
     private volatile @Nullable Long endSeenNanos;
     private volatile @Nullable Long listedNanos;
     private volatile @Nullable Long inStepNanos;
@@ -38,7 +45,7 @@ final class LossCheck {
     LossCheck(TableLog log, Scheduler scheduler) {
         this.log = log;
         this.scheduler = scheduler;
-        this.witnessedAtOnce = log.witness().sharesStoreWith(TableLog.FOLDER);
+        this.separateStore = !log.witness().equals(log.nearWitness());
     }
 
     long mustReach() {
@@ -46,26 +53,31 @@ final class LossCheck {
     }
 
     void beforeLoading() {
-        CompletableFuture<?> witnessed = scheduler.start(this::askWitness);
+        List<CompletableFuture<?>> witnessed = log.witnesses().stream()
+                .<CompletableFuture<?>>map(witness -> scheduler.start(() -> ask(witness)))
+                .toList();
         CompletableFuture<?> trimmed = scheduler.start(() -> log.distrustCheckpointedSlots(Long.MAX_VALUE));
-        listSlots();
+        CompletableFuture<?> noted = scheduler.start(() -> reachAtLeast(log.highestNoted()));
+        listSlotsAfter(Head.START);
         scheduler.await(trimmed);
-        scheduler.await(witnessed);
+        witnessed.forEach(scheduler::await);
+        // The server's own disk may hang.
+        scheduler.awaitDone(noted, WITNESS_WAIT);
     }
 
     /**
      * The listing also finds a hole among slots that have no witness. Returns false if it did without the witness, which it
      * does only while {@link #inStep}, and only if the log's store may work while the witness's is away.
      */
-    boolean beforeFencing() {
+    boolean beforeFencing(Head known) {
         long startNanos = scheduler.nanoTime();
         CompletableFuture<?> witnessed = scheduler.start(this::askWitness);
         if (!isWithin(listedNanos, LISTING_INTERVAL)) {
-            listSlots();
+            listSlotsAfter(known);
             listedNanos = startNanos;
         }
         if (inStep()
-                && !witnessedAtOnce
+                && separateStore
                 && (!scheduler.awaitDone(witnessed, WITNESS_WAIT) || witnessed.isCompletedExceptionally())) {
             return false;
         }
@@ -93,7 +105,7 @@ final class LossCheck {
         // The log of a resting table is all but empty, and no sequencer tells of its end.
         boolean resting = known.state().leader().asleep();
         CompletableFuture<?> listed =
-                resting ? scheduler.start(this::listSlots) : CompletableFuture.completedFuture(true);
+                resting ? scheduler.start(() -> listSlotsAfter(known)) : CompletableFuture.completedFuture(true);
         log.distrustCheckpointedSlots(known.slot());
         scheduler.await(listed);
         scheduler.awaitDone(witnessed, WITNESS_WAIT);
@@ -104,15 +116,12 @@ final class LossCheck {
      * has, it was lost or has been written since, and only reading it again tells which.
      */
     Runnable askAboutAbsent(long slot) {
-        if (!witnessedAtOnce) {
-            return () -> {};
-        }
         Runnable ask = () -> {
-            if (log.witness().has(slot)) {
-                mustReach.accumulateAndGet(slot, Math::max);
+            if (log.nearWitness().has(slot)) {
+                reachAtLeast(slot);
             }
         };
-        if (log.witness().isNear()) {
+        if (log.nearWitness().isNear()) {
             return ask;
         }
         CompletableFuture<?> asked = scheduler.start(ask);
@@ -125,15 +134,19 @@ final class LossCheck {
             throw new DamagedObjectException(
                     log.slot(end.slot() + 1),
                     "it is missing, though the log had reached slot " + promised
-                            + ". Restore it. To give up its commits, stop every node and delete the later slots and "
-                            + log.witness().folder());
+                            + ". Restore it. To give up its commits, stop every node, delete the later slots and "
+                            + log.witnesses().stream().map(Witness::folder).collect(Collectors.joining(" and "))
+                            + ", and run `tidemark restored` on the store");
         }
     }
 
     /** For a sequencer that has not written this slot's witness. If the log had come so far, the slot is not its own. */
     boolean hadReached(long slot) {
         CompletableFuture<Long> witnessed = scheduler.fork(log.witness()::highest);
+        CompletableFuture<Long> near =
+                separateStore ? scheduler.fork(log.nearWitness()::highest) : CompletableFuture.completedFuture(0L);
         return log.exists(slot + 1)
+                || scheduler.await(near) >= slot
                 || (scheduler.awaitDone(witnessed, WITNESS_WAIT)
                         && !witnessed.isCompletedExceptionally()
                         && scheduler.await(witnessed) >= slot);
@@ -144,11 +157,35 @@ final class LossCheck {
     }
 
     private void askWitness() {
-        mustReach.accumulateAndGet(log.witness().highest(), Math::max);
+        ask(log.witness());
     }
 
-    private void listSlots() {
-        mustReach.accumulateAndGet(log.highestListedSlot(), Math::max);
+    private void ask(Witness witness) {
+        long highest = witness.highest();
+        reachAtLeast(highest);
+        if (highest > 0) {
+            hasWitness = true;
+        }
+    }
+
+    /** A listing can take minutes where nothing else does, and only a log with no witness depends on it. */
+    private void listSlotsAfter(Head known) {
+        if (hasWitness && !overdueListing.isDone()) {
+            return;
+        }
+        CompletableFuture<?> listing = scheduler.start(
+                () -> reachAtLeast(log.highestSlotAfter(known.slot() > 0 ? known.slot() : log.latestCheckpointSlot())));
+        while (!scheduler.awaitDone(listing, LISTING_WAIT)) {
+            if (hasWitness) {
+                overdueListing = listing;
+                return;
+            }
+        }
+        scheduler.await(listing);
+    }
+
+    private void reachAtLeast(long slot) {
+        mustReach.accumulateAndGet(slot, Math::max);
     }
 
     private boolean isWithin(@Nullable Long nanos, Duration period) {

@@ -27,7 +27,7 @@ public final class Namespaces {
     public Namespaces(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
-        this.witness = new Witness(store, "@namespaces");
+        this.witness = Witness.of(store, "@namespaces");
     }
 
     public TreePMap<String, TreePMap<String, String>> all() {

@@ -7,6 +7,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Draft;
 import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.Verdict;
 import io.tidemark.timeline.state.PassedTime;
@@ -74,7 +75,7 @@ public final class Sequencer implements AutoCloseable {
     private final long startMillis;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Signal changes = new Signal();
-    private final WitnessWriter witness;
+    private final List<WitnessWriter> witnesses;
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
@@ -89,13 +90,26 @@ public final class Sequencer implements AutoCloseable {
         this.head = head;
         this.inheritedInstant = head.state().instant();
         this.startMillis = scheduler.nowMillis();
-        this.witness = new WitnessWriter(timeline.log(), scheduler, ended);
+        TableLog log = timeline.log();
+        this.witnesses = log.witnesses().stream()
+                .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
+                .toList();
     }
 
     /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
     public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url) {
+        return takeOver(timeline, scheduler, end, url, 0);
+    }
+
+    /** @param firstInstant the era's. A table that is below it skips there, which every node must be able to read. */
+    public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url, long firstInstant) {
         Sequencer sequencer = new Sequencer(timeline, scheduler, end);
-        CompletableFuture<Outcome> fence = sequencer.submit(new Fenced(url), Duration.ZERO);
+        boolean skips = end.state().instant() < firstInstant;
+        if (skips) {
+            // A table that has rested since an upgrade is still at its old level.
+            sequencer.submit(new LevelRaised(Fenced.SKIP_LEVEL), Duration.ZERO);
+        }
+        CompletableFuture<Outcome> fence = sequencer.submit(new Fenced(url, skips ? firstInstant : 0), Duration.ZERO);
         scheduler.start(sequencer::run);
         scheduler.await(fence);
         return sequencer;
@@ -274,18 +288,20 @@ public final class Sequencer implements AutoCloseable {
         if (!won || (isGapSince(looks ? OptionalLong.of(putNanos) : lastPutNanos) && !isFirstAt(slot))) {
             return false;
         }
-        Runnable awaitWitness = witness.begin(slot);
+        log.note(slot);
+        List<Runnable> awaitWitnesses =
+                witnesses.stream().map(witness -> witness.begin(slot)).toList();
         // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
         boolean gap = isGapSince(lastPutNanos);
         if (!promptly(() -> Optional.of(log.trusts(slot)))
                 || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
             return false;
         }
-        awaitWitness.run();
+        awaitWitnesses.forEach(Runnable::run);
         lastPutNanos = OptionalLong.of(putNanos);
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
         head = new Head(slot, batch.token(), after);
-        timeline.advance(head);
+        timeline.publish(head);
         return true;
     }
 

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
  * log/TABLE/boundaries/~G   the G-th boundary: slots below it may have been deleted, so they prove nothing
  * witness/TABLE/~N          slot N was written
+ * log/TABLE/witness/~N      the same again, if the log has a store of its own
  * </pre>
  *
  * {@code ~N} counts down, so the newest is listed first. Boundaries are never deleted, so one miss shows that the known
@@ -60,6 +61,9 @@ public final class TableLog {
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
     private final AtomicLong distrustedThrough = new AtomicLong();
     private final Witness witness;
+    private final Witness nearWitness;
+    private final String tableId;
+    private final SlotNotes notes;
 
     public TableLog(ObjectStore store, String tableId) {
         this(store, tableId, FeatureLevel.NEWEST);
@@ -67,12 +71,20 @@ public final class TableLog {
 
     /** @param readableLevel the highest feature level that this node understands */
     public TableLog(ObjectStore store, String tableId, int readableLevel) {
+        this(store, tableId, readableLevel, SlotNotes.NONE);
+    }
+
+    public TableLog(ObjectStore store, String tableId, int readableLevel, SlotNotes notes) {
+        this.tableId = tableId;
+        this.notes = notes;
         this.store = store;
         this.readableLevel = readableLevel;
         this.slots = folderOf(tableId) + "slots/";
         this.checkpoints = folderOf(tableId) + "checkpoints/";
         this.boundaries = folderOf(tableId) + "boundaries/";
-        this.witness = new Witness(store, tableId);
+        this.witness = Witness.of(store, tableId);
+        this.nearWitness =
+                witness.sharesStoreWith(FOLDER) ? witness : Witness.in(store, folderOf(tableId) + "witness/");
     }
 
     public static String folderOf(String tableId) {
@@ -140,9 +152,21 @@ public final class TableLog {
 
     /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
     public void trimThrough(long checkpointSlot) {
+        trim(0, checkpointSlot);
+    }
+
+    /**
+     * As {@link #trimThrough}, but leaves what a crash or a deposed sequencer has left below the boundary. To find that, a
+     * versioned bucket must step over every slot that was ever deleted.
+     */
+    public void trimFromBoundaryThrough(long checkpointSlot) {
+        trim(boundary().firstSlot() - 1, checkpointSlot);
+    }
+
+    private void trim(long afterSlot, long checkpointSlot) {
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);
-        store.delete(listed(slots)
+        store.delete(slotsAfter(afterSlot, Integer.MAX_VALUE)
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         store.delete(listed(checkpoints)
@@ -157,7 +181,7 @@ public final class TableLog {
     public void keepOnlyACheckpoint(Head head) {
         writeCheckpoint(head);
         trimThrough(head.slot());
-        witness.forgetThrough(head.slot());
+        witnesses().forEach(each -> each.forgetThrough(head.slot()));
     }
 
     /** Readers look only for the generation after the one they know, so a lost one would hide the next from some of them. */
@@ -184,11 +208,10 @@ public final class TableLog {
                 : location.startsWith(checkpoints) && slotOf(location) < through;
     }
 
-    /** When the oldest slot that is left was stamped. */
+    /** When the oldest slot above the boundary was stamped. */
     public Optional<Long> oldestSlotMillis() {
-        return store.list(slots, 1).stream()
-                .flatMap(oldest ->
-                        read(number(oldest.location())).map(bytes -> decode(bytes, oldest.location())).stream())
+        return slotsAfter(boundary().firstSlot() - 1, 1)
+                .flatMap(oldest -> read(number(oldest)).map(bytes -> decode(bytes, oldest)).stream())
                 .map(Batch::timeMillis)
                 .findFirst();
     }
@@ -210,8 +233,27 @@ public final class TableLog {
                                 .orElse(false));
     }
 
+    /** The one in the main store. */
     Witness witness() {
         return witness;
+    }
+
+    /** The one in the log's own store, which commits and reads wait for. With one store it is the only one. */
+    Witness nearWitness() {
+        return nearWitness;
+    }
+
+    List<Witness> witnesses() {
+        return Stream.of(nearWitness, witness).distinct().toList();
+    }
+
+    long highestNoted() {
+        return notes.highest(tableId);
+    }
+
+    /** See {@link SlotNotes#note}. */
+    void note(long slot) {
+        notes.note(tableId, slot);
     }
 
     /** The records in a slot's bytes. */
@@ -244,8 +286,16 @@ public final class TableLog {
         return store.stat(slot(slot)).isPresent();
     }
 
-    long highestListedSlot() {
-        return listed(slots).mapToLong(TableLog::number).max().orElse(0);
+    /** Zero if there is none after that one. */
+    long highestSlotAfter(long slot) {
+        return slotsAfter(slot, Integer.MAX_VALUE)
+                .mapToLong(TableLog::number)
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<String> slotsAfter(long slot, int limit) {
+        return store.listAfter(slots, slot(slot), limit).stream().map(ObjectInfo::location);
     }
 
     List<Change> changes(long slot, byte[] bytes) {

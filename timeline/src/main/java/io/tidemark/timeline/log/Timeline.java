@@ -28,6 +28,12 @@ public final class Timeline {
     /** A quicker confirmation is not worth a change of threads. */
     private static final Duration SLOW = Duration.ofNanos(300_000);
 
+    /** Longer than a store's hiccup, and than a takeover. */
+    private static final Duration LASTING_TROUBLE = Duration.ofSeconds(5);
+
+    /** After that nobody has asked for long enough that the last failure says nothing. */
+    private static final Duration FAILURE_REMEMBERED = Duration.ofSeconds(30);
+
     private static final int MOST_OVERTAKERS = 4;
     private static final int MOST_SIGHTINGS = 4;
     private static final int MOST_BYTES_TO_REPLAY_TWICE = 256 << 10;
@@ -47,6 +53,11 @@ public final class Timeline {
     private boolean confirming;
     private volatile boolean slow;
     private int overtakers;
+
+    /** When the first attempt after the last success began, and when the last failure came. */
+    private volatile @Nullable Long tryingSinceNanos;
+
+    private volatile @Nullable Long failedNanos;
     private final AtomicLong sighted = new AtomicLong();
     private final AtomicLong promisedInstant = new AtomicLong();
 
@@ -128,7 +139,7 @@ public final class Timeline {
 
     /** As {@link #fresh}, but also makes sure that the end found is not a hole left by a lost slot. */
     public Head freshAndWhole() {
-        boolean witnessed = losses.beforeFencing();
+        boolean witnessed = losses.beforeFencing(head);
         Head end = fresh();
         if (log.exists(end.slot() + 2) && fresh().slot() == end.slot()) {
             throw log.missingSlot(end.slot() + 1);
@@ -151,6 +162,7 @@ public final class Timeline {
 
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
     public synchronized Head forgetDroppedContents() {
+        log.note(0);
         head = new Head(head.slot(), head.token(), head.state().emptied());
         return head;
     }
@@ -160,7 +172,14 @@ public final class Timeline {
         return advances;
     }
 
-    Head advance(Head durable) {
+    private Head advance(Head durable) {
+        if (durable.slot() > head.slot()) {
+            log.note(durable.slot());
+        }
+        return publish(durable);
+    }
+
+    Head publish(Head durable) {
         synchronized (this) {
             if (durable.slot() <= head.slot()) {
                 return head;
@@ -187,8 +206,12 @@ public final class Timeline {
     }
 
     private void complete(CompletableFuture<Head> confirmation, Supplier<Head> findEnd) {
+        long startNanos = scheduler.nanoTime();
+        if (tryingSinceNanos == null || isForgotten(failedNanos)) {
+            tryingSinceNanos = startNanos;
+        }
+        failedNanos = null;
         try {
-            long startNanos = scheduler.nanoTime();
             if (head.slot() == 0) {
                 losses.beforeLoading();
             } else {
@@ -207,10 +230,24 @@ public final class Timeline {
                 throw log.missingSlot(end.slot() + 1);
             }
             losses.sawTheEnd(startNanos);
+            tryingSinceNanos = null;
             confirmation.complete(end);
         } catch (RuntimeException | Error e) {
+            failedNanos = scheduler.nanoTime();
             confirmation.completeExceptionally(e);
         }
+    }
+
+    /** Whether every attempt to read the log has failed or waited for seconds on end. */
+    public boolean isUnreadable() {
+        Long failed = failedNanos;
+        return tryingSinceNanos instanceof Long since
+                && !isForgotten(failed)
+                && (failed == null ? scheduler.nanoTime() : failed) - since >= LASTING_TROUBLE.toNanos();
+    }
+
+    private boolean isForgotten(@Nullable Long failed) {
+        return failed != null && scheduler.since(failed).compareTo(FAILURE_REMEMBERED) > 0;
     }
 
     private synchronized boolean claimToOvertake(CompletableFuture<Head> confirmation) {

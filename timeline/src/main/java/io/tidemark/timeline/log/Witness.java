@@ -17,9 +17,17 @@ public final class Witness {
     private final ObjectStore store;
     private final String folder;
 
-    Witness(ObjectStore store, String series) {
+    private Witness(ObjectStore store, String folder) {
         this.store = store;
-        this.folder = folderOf(series);
+        this.folder = folder;
+    }
+
+    static Witness of(ObjectStore store, String series) {
+        return in(store, folderOf(series));
+    }
+
+    static Witness in(ObjectStore store, String folder) {
+        return new Witness(store, folder);
     }
 
     public static String folderOf(String series) {

@@ -29,11 +29,11 @@ final class WitnessWriter {
     private boolean writing;
     private boolean tidying;
 
-    WitnessWriter(TableLog log, Scheduler scheduler, CompletableFuture<?> ended) {
-        this.witness = log.witness();
+    WitnessWriter(Witness witness, boolean awaited, Scheduler scheduler, CompletableFuture<?> ended) {
+        this.witness = witness;
         this.scheduler = scheduler;
         this.ended = ended;
-        this.awaited = witness.sharesStoreWith(TableLog.FOLDER);
+        this.awaited = awaited;
     }
 
     /** Starts to note a slot that is stored. Running the result waits for that, unless an earlier put is overdue. */

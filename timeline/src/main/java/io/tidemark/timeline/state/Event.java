@@ -1,6 +1,7 @@
 package io.tidemark.timeline.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis never before an earlier event's
  * @param behindMillis how far its sequencer's clock was behind that time. Not stored when 0.
  * @param caller the name of the token that asked for it
+ * @param backupInstant for a restore, the last instant before it. Those between the two name no state.
  */
 public record Event(
         long instant,
@@ -18,7 +20,8 @@ public record Event(
         int files,
         long rows,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long behindMillis,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caller,
+        @Since(4) long backupInstant) {
     public enum Kind {
         CREATE,
         COMMIT,
@@ -34,6 +37,8 @@ public record Event(
         READY,
         FAIL,
         DROP_INDEX,
-        FENCE
+        FENCE,
+        @Since(4)
+        RESTORE
     }
 }

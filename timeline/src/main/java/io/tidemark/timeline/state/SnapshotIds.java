@@ -6,8 +6,8 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 
 /**
- * The ids by which Iceberg clients know snapshots. An instant will not do as one, since a table that is made again or
- * restored uses its instants again.
+ * The ids by which Iceberg clients know snapshots. An instant will not do as one, since a table that is made again uses
+ * its instants again.
  *
  * <p>A commit's record has a random id. Other records have no room for one that release 0.3.0 could read, so their ids are
  * derived. That release shows their instants instead, and so a table's header says from which instant on they are.
@@ -16,7 +16,7 @@ public final class SnapshotIds {
     public static final String DERIVED_FROM = "tidemark.derived-ids-from";
     /** No node at this level shows the instant of a snapshot whose id is derived. */
     public static final int FEATURE_LEVEL = 3;
-    /** No instant is as high. */
+    /** Part of the stored format. Instants may be higher, and then equal an id only by a chance of one in 2^63. */
     private static final long LOWEST = 1L << 32;
 
     private SnapshotIds() {}

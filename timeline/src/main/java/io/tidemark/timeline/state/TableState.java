@@ -5,6 +5,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -177,6 +178,13 @@ public record TableState(
         if (at < horizon) {
             throw ErrorCode.EXPIRED.error(
                     "Instant " + at + " has expired: the oldest of table '" + name() + "' is " + horizon);
+        }
+        Map.Entry<Long, Event> next = history.higherEntry(at);
+        if (next != null
+                && next.getValue().kind() == Event.Kind.RESTORE
+                && next.getValue().backupInstant() < at) {
+            throw ErrorCode.EXPIRED.error("Instant " + at + " was lost: table '" + name() + "' was restored to instant "
+                    + next.getValue().backupInstant() + ", and went on from " + next.getKey());
         }
     }
 

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -220,6 +221,102 @@ class LostObjectsTest {
         assertThatThrownBy(follower::freshAndWhole).hasMessageContaining("away");
         mainIsAway.set(false);
         assertMisses(slot(4), follower::freshAndWhole);
+    }
+
+    @Test
+    void aSeparateLogStoreShowsASlotThatIsLostAtOnceWithoutTheMainStore() {
+        ObjectStore apart = new ForwardingStore(store) {
+            @Override
+            public boolean putIfAbsent(String location, byte[] bytes) {
+                if (location.startsWith(WITNESS)) {
+                    throw ErrorCode.UNAVAILABLE.error("The main store is full");
+                }
+                return inner.putIfAbsent(location, bytes);
+            }
+
+            @Override
+            public String uriOf(String location) {
+                return (location.startsWith("log/") ? "logs:" : "main:") + location;
+            }
+        };
+        Sequencer sequencer = lead(apart);
+        Timeline follower = follower(apart);
+        follower.fresh();
+        record(sequencer, "a");
+        store.delete(List.of(slot(3)));
+
+        assertMisses(slot(3), follower::fresh);
+        assertMisses(slot(3), follower(apart)::fresh);
+    }
+
+    @Test
+    void listingsOfSlotsPassOverThoseThatWereTrimmed() {
+        Sequencer sequencer = lead(store);
+        record(sequencer, "a");
+        trimToTheEnd();
+        record(sequencer, "b");
+        List<String> starts = new CopyOnWriteArrayList<>();
+        Timeline timeline = follower(new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> list(String folder, int limit) {
+                return listAfter(folder, folder, limit);
+            }
+
+            @Override
+            public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+                if (folder.endsWith("/slots/")) {
+                    starts.add(after);
+                }
+                return inner.listAfter(folder, after, limit);
+            }
+        });
+
+        Head end = timeline.freshAndWhole();
+        assertThat(timeline.log().oldestSlotMillis()).isPresent();
+        timeline.log().writeCheckpoint(end);
+        timeline.log().trimFromBoundaryThrough(end.slot());
+
+        assertThat(starts).isNotEmpty().allMatch(after -> after.compareTo(slot(3)) >= 0);
+        assertThat(store.list("log/t1/slots/", 9)).isEmpty();
+    }
+
+    @Test
+    void aListingThatNeverEndsStopsNoLogThatHasAWitness() {
+        long latest = record(lead(store), "a");
+        CompletableFuture<?> never = new CompletableFuture<>();
+        AtomicLong listings = new AtomicLong();
+        ObjectStore stuck = new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+                listings.incrementAndGet();
+                threads.await(never);
+                return List.of();
+            }
+        };
+        Timeline timeline = new Timeline(new TableLog(stuck, "t1"), threads);
+
+        assertThat(timeline.fresh().state().instant()).isEqualTo(latest);
+        assertThat(timeline.freshAndWhole().state().instant()).isEqualTo(latest);
+        assertThat(listings.get()).isLessThanOrEqualTo(1);
+        never.complete(null);
+    }
+
+    @Test
+    void aLogThatCannotBeReadSaysSoUntilItCan() {
+        record(lead(store), "a");
+        byte[] lost = store.get(slot(3));
+        store.delete(List.of(slot(3)));
+        Timeline timeline = follower(store);
+        assertMisses(slot(3), timeline::fresh);
+        assertThat(timeline.isUnreadable()).isFalse();
+
+        nanos.addAndGet(Duration.ofSeconds(10).toNanos());
+        assertMisses(slot(3), timeline::fresh);
+        assertThat(timeline.isUnreadable()).isTrue();
+
+        store.put(slot(3), lost);
+        timeline.fresh();
+        assertThat(timeline.isUnreadable()).isFalse();
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Names;
@@ -58,6 +59,10 @@ public final class Server implements AutoCloseable {
 
     /** {@code url} is where other nodes reach {@link #handle}. */
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership) {
+        this(node, url, imports, membership, LogMemory.NONE);
+    }
+
+    public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
         this.host = new Host(
                 node,
@@ -70,7 +75,8 @@ public final class Server implements AutoCloseable {
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
-                new LiveNameSync(node));
+                new LiveNameSync(node),
+                memory);
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
@@ -296,6 +302,17 @@ public final class Server implements AutoCloseable {
 
     public FileRoom fileRoom() {
         return fileRoom;
+    }
+
+    public long unreadableTables() {
+        return tables.all().stream()
+                .filter(table -> table.timeline().isUnreadable())
+                .count();
+    }
+
+    /** Lower instants were given out before the store's last restore. Zero if it has had none. */
+    public long restoredInstant() {
+        return host.memory().firstInstant();
     }
 
     public WritesInFlight writes() {

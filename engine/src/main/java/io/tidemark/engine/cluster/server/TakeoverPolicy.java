@@ -199,7 +199,8 @@ final class TakeoverPolicy {
         Head end = first;
         for (int tries = 1; ; tries++) {
             try {
-                return Sequencer.takeOver(timeline, host.node().scheduler(), end, host.url());
+                return Sequencer.takeOver(
+                        timeline, host.node().scheduler(), end, host.url(), host.firstInstantOf(end.state()));
             } catch (TidemarkException lost) {
                 end = timeline.freshAndWhole();
                 if (tries == FENCE_TRIES

@@ -1,0 +1,150 @@
+package io.tidemark.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.Table;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.node.Node;
+import io.tidemark.node.NodeOptions;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store goes back to a state that it had before, by a restore or by a loss. */
+@Tag("slow")
+class SetbackTest {
+    @TempDir
+    Path folder;
+
+    private Path store;
+    private long kept;
+    private long lost;
+
+    @BeforeEach
+    void commitOnBothSidesOfABackup() throws IOException {
+        store = folder.resolve("store");
+        try (Site site = start()) {
+            site.shell.ok("table create t id:long --key id");
+            site.write("t", 1);
+            kept = latest(site);
+        }
+        sync(store, folder.resolve("backup"), "");
+        try (Site site = start()) {
+            site.write("t", 2);
+            lost = latest(site);
+        }
+        assertThat(lost).as("an instant after a restart").isLessThan(100);
+    }
+
+    @Test
+    void afterARestoreNoInstantNamesAnotherState() throws IOException {
+        sync(folder.resolve("backup"), store, "");
+        long second;
+        try (Site site = start()) {
+            site.write("t", 3);
+            site.shell.ok("index create t id");
+            site.shell.ok("delete t --key 1");
+            site.shell.ok("compact t");
+            second = latest(site);
+
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+            assertThat(site.ids("scan t --at " + kept)).containsExactly(1L);
+            assertThat(site.ids("lookup t id 1 --at " + kept)).containsExactly(1L);
+            assertThat(site.shell.ok("timeline t").out()).contains("restore");
+        }
+        try (Site site = start()) {
+            site.write("t", 4);
+
+            assertThat(latest(site)).isLessThan(second + 100);
+            assertThat(site.ids("scan t --at " + second)).containsExactly(3L);
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+            site.shell.ok("clean t --retain 0s");
+            assertThat(site.ids("scan t")).containsExactlyInAnyOrder(3L, 4L);
+        }
+    }
+
+    @Test
+    void aServerRemembersSlotsThatWereLostWithTheirWitnesses() throws IOException {
+        cutBackLog();
+        try (Site site = start()) {
+            site.shell.fails(1, "scan t", "tidemark restored");
+        }
+
+        new Shell(folder, Map.of()).ok("restored " + store);
+        try (Site site = start()) {
+            site.write("t", 3);
+
+            assertThat(site.ids("scan t")).containsExactlyInAnyOrder(1L, 3L);
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+        }
+    }
+
+    @Test
+    void aClientRemembersWhatEveryServerHasForgotten() throws IOException {
+        Node first = bareNode("127.0.0.1:0");
+        URI url = URI.create(first.url());
+        try (TidemarkClient client = TidemarkClient.builder(List.of(url)).build()) {
+            Table table = client.table("t");
+            try (first) {
+                table.info();
+                table.scan().close();
+            }
+            cutBackLog();
+            try (Node _ = bareNode(url.getAuthority())) {
+                assertThatThrownBy(table::scan).hasMessageContaining("lost commits");
+                assertThatThrownBy(() -> client.table("t").commit("next", List.of()))
+                        .hasMessageContaining("lost commits");
+            }
+
+            new Shell(folder, Map.of()).ok("restored " + store);
+            try (Node _ = bareNode(url.getAuthority())) {
+                table.scan().close();
+            }
+        }
+    }
+
+    private Node bareNode(String address) {
+        return Node.start(NodeOptions.parse(List.of("--store=" + store, "--role=server", "--listen=" + address))
+                .withEnvironment(Map.of()));
+    }
+
+    private Site start() throws IOException {
+        return new Site(folder, store, "--dir=" + folder.resolve("node"), "--set=upkeep_millis=3600000");
+    }
+
+    private static long latest(Site site) {
+        return site.client.table("t").info().instant();
+    }
+
+    private void cutBackLog() throws IOException {
+        sync(folder.resolve("backup"), store, "log");
+        sync(folder.resolve("backup"), store, "witness");
+    }
+
+    /** Copies only what differs, and keeps the times. */
+    private static void sync(Path from, Path to, String part) throws IOException {
+        Path source = from.resolve(part);
+        Path target = to.resolve(part);
+        for (Path object : Site.objects(target, "")) {
+            if (!Files.exists(source.resolve(target.relativize(object)))) {
+                Files.delete(object);
+            }
+        }
+        for (Path object : Site.objects(source, "")) {
+            Path copy = target.resolve(source.relativize(object));
+            if (!Files.exists(copy)) {
+                Files.createDirectories(copy.getParent());
+                Files.copy(object, copy, StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidemark.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The highest instant that this client was given for one table. It shows a loss of commits that has left no trace in the stores or
+ * the servers. It costs a request only once a reply has gone backwards.
+ */
+final class GivenInstants {
+    /** @param missed an instant that the table was found to lack, or 0 */
+    private record Memory(String tableId, AtomicLong highest, AtomicLong missed) {
+        Memory(String tableId) {
+            this(tableId, new AtomicLong(), new AtomicLong());
+        }
+    }
+
+    /** What was known when a request was sent, since other replies may overtake its own. */
+    final class Request {
+        private final Memory memory = current;
+        private final long given = memory.highest().get();
+
+        /** Takes the instant of a reply that should have all earlier ones. Returns false if the table has lost some. */
+        boolean accepts(long instant) {
+            memory.highest().accumulateAndGet(instant, Math::max);
+            if (instant >= given || memory.tableId().isEmpty()) {
+                return true;
+            }
+            try {
+                JsonNode table = describe.get();
+                if (stillBinds(memory, given, table) && table.path("instant").asLong() < given) {
+                    memory.missed().set(given);
+                }
+            } catch (TidemarkException unanswered) {
+                // The next reply that goes backwards asks again.
+            }
+            return memory.missed().get() == 0;
+        }
+
+        TidemarkException loss() {
+            return lossOf(memory);
+        }
+    }
+
+    private final Supplier<JsonNode> describe;
+    private volatile Memory current = new Memory("");
+
+    /** @param describe asks a server for the table of this name */
+    GivenInstants(Supplier<JsonNode> describe) {
+        this.describe = describe;
+    }
+
+    /** Instants count from now on, since another table may have had the name before. */
+    synchronized void identify(String tableId) {
+        if (!current.tableId().equals(tableId)) {
+            current = new Memory(tableId);
+        }
+    }
+
+    /** Throws {@code damaged} from the finding of a loss until the store is restored or the table replaced. */
+    Request begin() {
+        Memory memory = current;
+        long missed = memory.missed().get();
+        if (missed > 0 && stillBinds(memory, missed, describe.get())) {
+            throw lossOf(memory);
+        }
+        return new Request();
+    }
+
+    private synchronized boolean stillBinds(Memory memory, long instant, JsonNode table) {
+        String id = table.path("id").asText();
+        if (id.equals(memory.tableId()) && table.path("restored_instant").asLong() <= instant) {
+            return true;
+        }
+        current = new Memory(id);
+        return false;
+    }
+
+    private static TidemarkException lossOf(Memory memory) {
+        return ErrorCode.DAMAGED.error(
+                "The table has lost commits: this client was given instant " + memory.missed()
+                        + ", and later found its log shorter. Restore the store, or stop every node and run `tidemark restored` to do without them.");
+    }
+}

@@ -1,0 +1,191 @@
+package io.tidemark.simulation.cluster;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.Era;
+import io.tidemark.store.Eras;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.log.Sequencer;
+import io.tidemark.timeline.log.SlotNotes;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.log.Witness;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** A store goes back to an earlier state. An oracle knows one history, so this has a store and a log of its own, whose records are fences. */
+final class Setbacks {
+    private final Scheduler scheduler;
+    private final Dice dice;
+    private final TableHeader header;
+    private final ObjectStore objects = new MemoryStore();
+    private final Map<String, Long> notesOnDisk = new HashMap<>();
+    private boolean separateLog;
+    private boolean mainTakesPuts = true;
+
+    private final ObjectStore store = new ForwardingStore(objects) {
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            scheduler.sleep(dice.millis(1, 30));
+            return request.get();
+        }
+
+        @Override
+        public boolean putIfAbsent(String location, byte[] bytes) {
+            if (!mainTakesPuts && !location.startsWith("log/")) {
+                throw ErrorCode.UNAVAILABLE.error("The main store is full");
+            }
+            return super.putIfAbsent(location, bytes);
+        }
+
+        @Override
+        public String uriOf(String location) {
+            return (separateLog && location.startsWith("log/") ? "logs:" : "main:") + location;
+        }
+    };
+
+    Setbacks(Scheduler scheduler, Dice dice, TableHeader header) {
+        this.scheduler = scheduler;
+        this.dice = dice;
+        this.header = header;
+    }
+
+    void tryOne() {
+        separateLog = dice.nextBoolean();
+        new TableLog(store, header.id()).create(header, scheduler.nowMillis());
+        dice.oneOf(List.<Runnable>of(this::restore, this::loseSlotAtOnce, this::loseSlotAndWitnesses))
+                .run();
+    }
+
+    /** The same backup serves twice, so the second restore also takes away what the first has recorded. */
+    private void restore() {
+        List<Long> kept = run();
+        kept.addAll(run());
+        Violation.unless(kept.getLast() == kept.size() + 1, () -> "A restart skipped instants: " + kept);
+        Map<String, byte[]> backup = new TreeMap<>();
+        locationsIn("").forEach(location -> backup.put(location, objects.get(location)));
+        List<Long> lost = run();
+        for (int restores = 0; restores < 2; restores++) {
+            objects.delete(locationsIn("").stream()
+                    .filter(location -> !backup.containsKey(location))
+                    .toList());
+            backup.forEach(dice.nextBoolean() ? objects::put : objects::putIfAbsent);
+            List<Long> later = run();
+            TableState state = timeline(SlotNotes.NONE).fresh().state();
+            kept.forEach(state::checkReadable);
+            Violation.unless(
+                    lost.stream().noneMatch(instant -> isReadable(state, instant)),
+                    () -> "A lost instant of " + lost + " can be read after a restore");
+            lost.addAll(later);
+        }
+    }
+
+    private void loseSlotAtOnce() {
+        Timeline follower = timeline(SlotNotes.NONE);
+        Timeline leader = timeline(SlotNotes.NONE);
+        record(leader, 0);
+        follower.fresh();
+        mainTakesPuts = !separateLog;
+        record(leader, 0);
+        loseNewestSlot();
+        expectDamage("A log without its last slot", follower);
+        mainTakesPuts = true;
+    }
+
+    private void loseSlotAndWitnesses() {
+        run();
+        loseNewestSlot();
+        objects.delete(locationsIn(Witness.folderOf(header.id())));
+        objects.delete(locationsIn(TableLog.folderOf(header.id()) + "witness/"));
+        expectDamage("A log without its last slot and its witnesses", timeline(notesOf(start())));
+    }
+
+    /** One life of a cluster. Returns the instants that it gave out. */
+    private List<Long> run() {
+        Era era = start();
+        Timeline timeline = timeline(notesOf(era));
+        List<Long> given = new ArrayList<>();
+        for (int left = dice.between(1, 3); left > 0; left--) {
+            given.add(record(timeline, era.firstInstant()));
+        }
+        scheduler.sleep(Duration.ofSeconds(1));
+        return given;
+    }
+
+    private Era start() {
+        int servers = dice.between(1, 4);
+        List<Era> joined = scheduler.map(Collections.nCopies(servers, new Eras(store, scheduler)), servers, Eras::join);
+        Violation.unless(joined.stream().distinct().count() == 1, () -> "Servers joined several eras: " + joined);
+        return joined.getFirst();
+    }
+
+    private long record(Timeline timeline, long firstInstant) {
+        try (Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server", firstInstant)) {
+            return sequencer.state().instant();
+        }
+    }
+
+    private Timeline timeline(SlotNotes notes) {
+        return new Timeline(new TableLog(store, header.id(), Integer.MAX_VALUE, notes), scheduler);
+    }
+
+    private SlotNotes notesOf(Era era) {
+        return new SlotNotes() {
+            @Override
+            public long highest(String tableId) {
+                return notesOnDisk.getOrDefault(era.id(), 0L);
+            }
+
+            @Override
+            public void note(String tableId, long slot) {
+                notesOnDisk.put(era.id(), slot);
+            }
+        };
+    }
+
+    private void loseNewestSlot() {
+        objects.delete(
+                List.of(locationsIn(TableLog.folderOf(header.id()) + "slots/").getLast()));
+    }
+
+    private List<String> locationsIn(String folder) {
+        return objects.list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    private static boolean isReadable(TableState state, long instant) {
+        try {
+            state.checkReadable(instant);
+            return true;
+        } catch (TidemarkException refused) {
+            return false;
+        }
+    }
+
+    private static void expectDamage(String what, Timeline timeline) {
+        try {
+            timeline.fresh();
+        } catch (DamagedObjectException expected) {
+            return;
+        }
+        throw new Violation(what + " was taken for whole");
+    }
+}

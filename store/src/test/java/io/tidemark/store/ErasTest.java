@@ -1,0 +1,87 @@
+package io.tidemark.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.wrapper.ForwardingStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ErasTest {
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final ObjectStore store = new MemoryStore();
+    private final Eras eras = new Eras(store, scheduler);
+
+    @AfterEach
+    void stop() {
+        scheduler.close();
+    }
+
+    @Test
+    void serversThatStartTogetherStayInOneEraAndLeaveTwoObjects() {
+        Era first = eras.join();
+
+        assertThat(first.firstInstant()).isZero();
+        assertThat(scheduler.map(Collections.nCopies(64, eras), 8, Eras::join)).containsOnly(first);
+        eras.join();
+        assertThat(store.list("", 9)).hasSize(2);
+    }
+
+    @Test
+    void eachEraBeginsAboveTheLastWhateverTheClockSays() {
+        Era last = eras.join();
+        for (int round = 0; round < 5; round++) {
+            Era next = eras.begin();
+
+            assertThat(next.firstInstant()).isGreaterThan(last.firstInstant()).isLessThan(1L << 53);
+            assertThat(eras.join()).isEqualTo(next);
+            last = next;
+        }
+    }
+
+    @Test
+    void aDamagedRecordBeginsAnEra() {
+        eras.join();
+        store.put(store.list("layout/eras/", 1).get(0).location(), new byte[3]);
+
+        assertThat(eras.join().firstInstant()).isPositive();
+    }
+
+    @Test
+    void aFullStoreKeepsItsEra() {
+        Era first = eras.join();
+        ObjectStore full = new ForwardingStore(store) {
+            @Override
+            public void put(String location, byte[] bytes) {
+                throw ErrorCode.UNAVAILABLE.error("It is full");
+            }
+        };
+
+        assertThat(new Eras(full, scheduler).join()).isEqualTo(first);
+    }
+
+    @Test
+    void aChmodOrAMoveIsNoRestore(@TempDir Path temporary) throws IOException {
+        Path root = temporary.resolve("store");
+        Files.createDirectories(root.resolve("layout"));
+        Files.setLastModifiedTime(root, FileTime.fromMillis(0));
+        ObjectStore folder = new FolderStore(root);
+        Era first = new Eras(folder, scheduler).join();
+
+        for (ObjectInfo object : folder.list("", 9)) {
+            Files.setPosixFilePermissions(
+                    root.resolve(object.location()), PosixFilePermissions.fromString("rw-rw----"));
+        }
+        Path moved = Files.move(root, temporary.resolve("moved"));
+
+        assertThat(new Eras(new FolderStore(moved), scheduler).join()).isEqualTo(first);
+    }
+}
