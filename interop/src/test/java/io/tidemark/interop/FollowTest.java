@@ -1454,6 +1454,23 @@ class FollowTest {
     }
 
     @Test
+    void aFileInTwoPartitionsGivesItsRowsOnceInEach() throws IOException {
+        create(2);
+        DataFile north = append(0, 100_000, "north");
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .copy(north)
+                        .withPartitionPath("region=south")
+                        .build())
+                .commit();
+        follow();
+        Expression seven = Expressions.equal("id", 7);
+        assertThat(rowsServed(seven)).extracting(List::getLast).containsExactlyInAnyOrder("north", "south");
+        assertThat(rowsServed(Expressions.and(seven, Expressions.equal("region", "south"))))
+                .hasSize(1);
+    }
+
+    @Test
     void aPlanIsTheSourcesOwnLessTheFilesWithNoMatch() throws IOException {
         create(2);
         DataFile north = append(0, 10, "north");

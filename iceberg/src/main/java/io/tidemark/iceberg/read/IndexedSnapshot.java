@@ -55,7 +55,9 @@ final class IndexedSnapshot {
     private final CatalogTable table;
     private final long at;
     private final Query query;
-    private final Set<String> mirrored;
+    /** How many entries the snapshot has of each location. */
+    private final Map<String, Integer> mirrored;
+
     private final Map<String, String> locationsByPath = new HashMap<>();
     private Selection selection = Selection.ofFiles(Set.of());
     private Set<String> locations = Set.of();
@@ -66,8 +68,9 @@ final class IndexedSnapshot {
         this.table = table;
         this.at = at;
         this.query = query;
-        this.mirrored =
-                table.state().filesAt(at).map(file -> file.source().location()).collect(Collectors.toSet());
+        this.mirrored = table.state()
+                .filesAt(at)
+                .collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
     }
 
     /** With no index for the filter, or no instant for the snapshot, it is empty and the plan is the source's own. */
@@ -104,7 +107,15 @@ final class IndexedSnapshot {
 
     /** The indexes say nothing of such a file, as when the source has moved. */
     private boolean isUnknown(DataFile file) {
-        return file.recordCount() != 0 && !mirrored.contains(locationOf(file));
+        return !mirrored.containsKey(locationOf(file));
+    }
+
+    /**
+     * The plan and the index meet by location. That may keep a file too many, but cannot tell which entry's partition and
+     * deletes a copy should have.
+     */
+    private boolean isListedTwice(String location) {
+        return mirrored.getOrDefault(location, 0) > 1;
     }
 
     /** Takes in the source's own plan. A value that was too common to count may be rare in the files that are left. */
@@ -140,6 +151,7 @@ final class IndexedSnapshot {
         RowFiles rowFiles = planning.rowFiles();
         if (rowFiles == null
                 || planned.stream().anyMatch(this::isUnknown)
+                || locations.stream().anyMatch(this::isListedTwice)
                 || isLocal(metadata.location())
                         != isLocal(pathOf(table.state().paths().plans()))) {
             return Optional.empty();
@@ -218,7 +230,7 @@ final class IndexedSnapshot {
     private String locationOf(DataFile file) {
         return locationsByPath.computeIfAbsent(file.location(), path -> {
             String uri = IcebergPaths.toUri(path);
-            return mirrored.contains(uri) ? uri : sources.io().locate(path);
+            return mirrored.containsKey(uri) ? uri : sources.io().locate(path);
         });
     }
 
