@@ -55,8 +55,11 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
             draft.horizon = first;
         }
         if (vectors != null) {
-            vectors.byFile.forEach((id, vector) -> draft.files = draft.files.replace(
-                    Objects.requireNonNull(draft.files.find(id)).withVector(vector.since(draft.timeMillis))));
+            vectors.byFile.forEach((id, vector) -> {
+                DataFile file = Objects.requireNonNull(draft.files.find(id));
+                long sinceMillis = file.vector() instanceof VectorRef old ? old.sinceMillis() : draft.timeMillis;
+                draft.files = draft.files.replace(file.withVector(vector.since(sinceMillis)));
+            });
         }
     }
 
