@@ -38,14 +38,18 @@ Each server now notes the newest slot of each table in its `--dir`, and a load t
 | A synced note that commits wait for | A busy or hanging disk would stall commits, for the sake of a cache. |
 | A note each second | It misses the last commits, which are those that get lost. |
 | Void the notes at a clean stop | The old way of giving up slots would go on working, but a loss during the stop would be silent. |
-| **One thread overwrites 17 bytes, starting beside the witness** | Chosen. It takes no request to a store, and nothing waits for it. |
+| **One thread overwrites 57 bytes, starting beside the witness** | Chosen. It takes no request to a store, and nothing waits for it. |
+
+My first note had only the slot's number. But followers lag the sequencer by a ping, so after a crash of all servers one of them could fill the lost slot with its fence, and every note was satisfied. Now the note has the slot's token,
+which takes one GET at a load. And a former sequencer that misses its commits answers pings with their instant, so the others neither take over nor answer. Writing its note back as a witness would do that too,
+but after a snapshot of the store's disk it would leave one to delete by hand for each table.
 
 A note counts only in its [era](a-restore-uses-instants-again.md), so a restore voids it. Giving up slots by hand looks exactly like this loss, and so now needs `tidemark restored`.
 
 The Java client remembers the highest instant of each table whose id it knows. Sending that in a header would make a follower confirm the log twice whenever a client reads its own write. So the client compares for itself, and asks for
 the table only after a reply has gone backwards. A commit that shows the loss has happened all the same, so it is reported as done and the next call fails.
 
-**Left.** Servers do not share their notes, and a client sees nothing once the log has grown past its instant again.
+**Left.** A server that starts well before the last sequencer goes on from the shorter log. A client sees nothing once the log has grown past its instant again.
 
 ## Cost
 

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -36,7 +37,7 @@ final class Setbacks {
     private final Dice dice;
     private final TableHeader header;
     private final ObjectStore objects = new MemoryStore();
-    private final Map<String, Long> notesOnDisk = new HashMap<>();
+    private final Map<String, SlotNotes.Note> notesOnDisk = new HashMap<>();
     private boolean separateLog;
     private boolean mainTakesPuts = true;
 
@@ -114,6 +115,9 @@ final class Setbacks {
         loseNewestSlot();
         objects.delete(locationsIn(Witness.folderOf(header.id())));
         objects.delete(locationsIn(TableLog.folderOf(header.id()) + "witness/"));
+        if (dice.nextBoolean()) {
+            record(timeline(SlotNotes.NONE), 0);
+        }
         expectDamage("A log without its last slot and its witnesses", timeline(notesOf(start())));
     }
 
@@ -149,13 +153,13 @@ final class Setbacks {
     private SlotNotes notesOf(Era era) {
         return new SlotNotes() {
             @Override
-            public long highest(String tableId) {
-                return notesOnDisk.getOrDefault(era.id(), 0L);
+            public Optional<Note> newest(String tableId) {
+                return Optional.ofNullable(notesOnDisk.get(era.id()));
             }
 
             @Override
-            public void note(String tableId, long slot) {
-                notesOnDisk.put(era.id(), slot);
+            public void note(String tableId, Note note) {
+                notesOnDisk.put(era.id(), note);
             }
         };
     }

@@ -27,7 +27,12 @@ final class LossMutations {
                     "slot-notes",
                     "A log that ends before a server's own note is damaged",
                     "Ignore the note",
-                    new Edit("LossCheck", "log.highestNoted()", "0")),
+                    new Edit("LossCheck", "reachAtLeast(note.slot());", "")),
+            new Mutation(
+                    "noted-token",
+                    "A log whose slot is not the one in a server's note is damaged",
+                    "Go by the slot's number",
+                    new Edit("LossCheck", "!token.equals(note.token())", "false")),
             new Mutation(
                     "restore-seen",
                     "A canary that was put back begins an era",

@@ -2,8 +2,11 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.log.SlotNotes.Note;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -36,6 +39,8 @@ final class LossCheck {
     private final boolean separateStore;
 
     private final AtomicLong mustReach = new AtomicLong();
+    private volatile @Nullable Note recalled;
+    private volatile OptionalLong lostInstant = OptionalLong.empty();
     private volatile boolean hasWitness;
     private volatile CompletableFuture<?> overdueListing = CompletableFuture.completedFuture(true);
     private volatile @Nullable Long endSeenNanos;
@@ -57,12 +62,35 @@ final class LossCheck {
                 .<CompletableFuture<?>>map(witness -> scheduler.start(() -> ask(witness)))
                 .toList();
         CompletableFuture<?> trimmed = scheduler.start(() -> log.distrustCheckpointedSlots(Long.MAX_VALUE));
-        CompletableFuture<?> noted = scheduler.start(() -> reachAtLeast(log.highestNoted()));
+        CompletableFuture<?> noted = scheduler.start(this::recall);
         listSlotsAfter(Head.START);
         scheduler.await(trimmed);
         witnessed.forEach(scheduler::await);
-        // The server's own disk may hang.
-        scheduler.awaitDone(noted, WITNESS_WAIT);
+        scheduler.await(noted);
+    }
+
+    OptionalLong lostInstant() {
+        return lostInstant;
+    }
+
+    /** A server that had no such note may have filled the slot again. This server's own disk may hang. */
+    private void recall() {
+        CompletableFuture<Optional<Note>> reading = scheduler.fork(log::newestNote);
+        if (!scheduler.awaitDone(reading, WITNESS_WAIT)
+                || !(scheduler.await(reading).orElse(null) instanceof Note note)) {
+            return;
+        }
+        recalled = note;
+        reachAtLeast(note.slot());
+        if (log.tokenOf(note.slot())
+                        .filter(token -> !token.equals(note.token()))
+                        .isPresent()
+                && log.trusts(note.slot())) {
+            throw new DamagedObjectException(
+                    log.slot(note.slot()),
+                    "it is not the slot that this server saw there, so commits were lost. Restore the store, or to do without"
+                            + " them, stop every node and run `tidemark restored` on it");
+        }
     }
 
     /**
@@ -131,6 +159,9 @@ final class LossCheck {
     /** @param promised what {@link #mustReach} gave before the reading began */
     void requireReached(Head end, long promised) {
         if (end.slot() < promised) {
+            if (recalled instanceof Note note && end.slot() < note.slot()) {
+                lostInstant = OptionalLong.of(note.instant());
+            }
             throw new DamagedObjectException(
                     log.slot(end.slot() + 1),
                     "it is missing, though the log had reached slot " + promised

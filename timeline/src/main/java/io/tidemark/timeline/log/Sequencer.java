@@ -288,7 +288,8 @@ public final class Sequencer implements AutoCloseable {
         if (!won || (isGapSince(looks ? OptionalLong.of(putNanos) : lastPutNanos) && !isFirstAt(slot))) {
             return false;
         }
-        log.note(slot);
+        Head next = new Head(slot, batch.token(), after);
+        log.note(next);
         List<Runnable> awaitWitnesses =
                 witnesses.stream().map(witness -> witness.begin(slot)).toList();
         // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
@@ -300,7 +301,7 @@ public final class Sequencer implements AutoCloseable {
         awaitWitnesses.forEach(Runnable::run);
         lastPutNanos = OptionalLong.of(putNanos);
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
-        head = new Head(slot, batch.token(), after);
+        head = next;
         timeline.publish(head);
         return true;
     }

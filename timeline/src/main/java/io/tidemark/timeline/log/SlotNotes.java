@@ -1,14 +1,25 @@
 package io.tidemark.timeline.log;
 
+import java.util.Optional;
+
 /** How far one server has seen each log come, kept outside the stores. A note may lag or be lost, but never leads. */
 public interface SlotNotes {
     SlotNotes NONE = new SlotNotes() {};
 
-    /** Zero if there is no note. */
-    default long highest(String tableId) {
-        return 0;
+    /** A slot, its batch's token, and its last instant. */
+    record Note(long slot, String token, long instant) {
+        static Note of(Head head) {
+            return new Note(head.slot(), head.token(), head.state().instant());
+        }
     }
 
-    /** Never waits. Zero takes the table's note away. */
-    default void note(String tableId, long slot) {}
+    default Optional<Note> newest(String tableId) {
+        return Optional.empty();
+    }
+
+    /** Never waits. */
+    default void note(String tableId, Note note) {}
+
+    /** Never waits. */
+    default void forget(String tableId) {}
 }

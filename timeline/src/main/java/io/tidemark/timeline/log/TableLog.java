@@ -247,13 +247,16 @@ public final class TableLog {
         return Stream.of(nearWitness, witness).distinct().toList();
     }
 
-    long highestNoted() {
-        return notes.highest(tableId);
+    Optional<SlotNotes.Note> newestNote() {
+        return notes.newest(tableId);
     }
 
-    /** See {@link SlotNotes#note}. */
-    void note(long slot) {
-        notes.note(tableId, slot);
+    void note(Head reached) {
+        notes.note(tableId, SlotNotes.Note.of(reached));
+    }
+
+    void forgetNote() {
+        notes.forget(tableId);
     }
 
     /** The records in a slot's bytes. */
@@ -278,6 +281,15 @@ public final class TableLog {
         try {
             return Optional.of(store.get(slot(slot)));
         } catch (MissingObjectException absent) {
+            return Optional.empty();
+        }
+    }
+
+    /** Empty if the slot is absent or damaged, which matters only to one who needs its records. */
+    Optional<String> tokenOf(long slot) {
+        try {
+            return read(slot).map(bytes -> decode(bytes, slot(slot)).token());
+        } catch (DamagedObjectException unreadable) {
             return Optional.empty();
         }
     }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -156,13 +157,18 @@ public final class Timeline {
         return RecentRecords.mayInclude(log, scheduler, known(), afterInstant, wanted);
     }
 
+    /** An instant that this server had reached before it restarted, and has since found the log to lack. */
+    public OptionalLong lostInstant() {
+        return loaded() ? OptionalLong.empty() : losses.lostInstant();
+    }
+
     boolean hadReached(long slot) {
         return losses.hadReached(slot);
     }
 
     /** Frees the memory of a table that is known to be dropped, and returns what remains. */
     public synchronized Head forgetDroppedContents() {
-        log.note(0);
+        log.forgetNote();
         head = new Head(head.slot(), head.token(), head.state().emptied());
         return head;
     }
@@ -174,7 +180,7 @@ public final class Timeline {
 
     private Head advance(Head durable) {
         if (durable.slot() > head.slot()) {
-            log.note(durable.slot());
+            log.note(durable);
         }
         return publish(durable);
     }

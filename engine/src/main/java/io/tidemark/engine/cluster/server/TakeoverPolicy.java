@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,8 +83,12 @@ final class TakeoverPolicy {
         return nextTerm;
     }
 
-    /** The reply to a ping. A sequencer that cannot write is as good as none. */
+    /** The reply to a ping. A sequencer that cannot write is as good as none. One that misses its own commits keeps its place. */
     long vouch() {
+        OptionalLong lost = timeline.lostInstant();
+        if (lost.isPresent()) {
+            return lost.getAsLong();
+        }
         return leadership()
                 .map(own -> own.term().sequencer())
                 .filter(sequencer -> sequencer.stalledFor().compareTo(LONGEST_STALL) < 0)
