@@ -86,6 +86,7 @@ class RottenImportTest {
                 other,
                 other.resolve("store"),
                 "--set=upkeep_millis=100",
+                "--set=digest_millis=100",
                 "--set=file_rows=100000000",
                 "--level-delay-seconds=1")) {
             busy.put("t/first.parquet", 1, 1);

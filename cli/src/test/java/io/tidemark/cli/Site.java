@@ -29,6 +29,7 @@ final class Site implements AutoCloseable {
         lake = Files.createDirectories(folder.resolve("lake"));
         List<String> arguments = new ArrayList<>(List.of("--store", store.toString(), "--allow", lake.toString()));
         arguments.addAll(List.of("--listen", "127.0.0.1:0", "--slots", "2", "--cache-mib", "64"));
+        arguments.addAll(List.of("--set", "digest_millis=3600000"));
         arguments.addAll(options.length == 0 ? List.of("--set", "upkeep_millis=3600000") : List.of(options));
         node = Node.start(NodeOptions.parse(arguments).withEnvironment(Map.of()));
         shell = new Shell(folder, Map.of("TIDEMARK_SERVER", node.url()));
@@ -40,7 +41,7 @@ final class Site implements AutoCloseable {
     }
 
     static Site busy(Path folder) throws IOException {
-        return new Site(folder, folder.resolve("store"), "--set", "upkeep_millis=100");
+        return new Site(folder, folder.resolve("store"), "--set", "upkeep_millis=100", "--set", "digest_millis=100");
     }
 
     static ConditionFactory eventually() {

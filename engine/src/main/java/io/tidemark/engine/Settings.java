@@ -28,6 +28,7 @@ import java.util.Map;
  * @param spreadPages workers read a batch of a lookup's rows, or of footers, if it takes this many pages
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
+ * @param digestMillis how long a table has had no build before the sums of its new files are taken
  */
 public record Settings(
         long upkeepMillis,
@@ -48,7 +49,8 @@ public record Settings(
         long boundsFiles,
         long spreadPages,
         long openTables,
-        long idleMillis) {
+        long idleMillis,
+        long digestMillis) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -70,7 +72,8 @@ public record Settings(
             256,
             64,
             8,
-            5000);
+            5000,
+            10_000);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

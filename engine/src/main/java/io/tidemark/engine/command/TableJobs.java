@@ -87,6 +87,7 @@ public final class TableJobs {
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         settling.start();
+        digests.start();
         term.whenever("Merging the deletes of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
         lifetime.repeat(
                 "Compacting" + table,
@@ -111,6 +112,10 @@ public final class TableJobs {
         lifetime.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
         checkpoints.start();
         cleanup.start();
+    }
+
+    public boolean takesDigests() {
+        return digests.pending();
     }
 
     Settling settling() {
@@ -251,7 +256,7 @@ public final class TableJobs {
     private void tidyIfDue() {
         if (tidyRounds.due(upkeepInterval())) {
             tidyRounds.run(() -> {
-                term.lifetime().attempt("Taking digests", digests::round);
+                term.lifetime().attempt("Replacing lost sums", digests::round);
                 term.lifetime().attempt("Settling", settling::tidy);
             });
         }

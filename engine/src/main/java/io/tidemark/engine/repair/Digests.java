@@ -1,49 +1,142 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.compaction.CompactionPlan;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Takes the digests of files taken in place, a few in each round of upkeep, so that reads and repairs have proof. */
+/**
+ * Gives the files taken in place their digests and sums, soon after they came and never during a build. It reads a file
+ * whole only if nothing else would notice a flipped bit: its pages have no checksums, and it is not on S3, which has its own.
+ */
 public final class Digests {
-    /** A trickle: an import of any size is not read in bulk unless its owner asks. */
-    private static final double BYTES_PER_ROUND = 256 << 20;
-
-    private static final int FILES_PER_ROUND = 256;
+    private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int SUMS_LOOKED_AT_PER_ROUND = 8;
 
     private final Term term;
-    private final Set<Long> changed = new HashSet<>();
+    private final Set<Long> changed = ConcurrentHashMap.newKeySet();
+    /** The files before this one have been dealt with, or left to compaction. */
+    private volatile long nextId;
+    /** The first of those that were left to compaction, which soon takes a small file unless it finds no other. */
+    private final AtomicLong firstLeft = new AtomicLong(Long.MAX_VALUE);
+    /** The files before this one have outlasted a round of upkeep, or a term. */
+    private volatile long lastedBefore;
 
-    /** Compaction soon takes a small file that came after this instant, unless it finds no other. */
-    private long lastRound;
+    private long nextIdAtLastRound;
 
     public Digests(Term term) {
         this.term = term;
+        this.lastedBefore = term.state().files().nextId();
+        this.nextIdAtLastRound = lastedBefore;
     }
 
-    /** Files with dead rows come first, because any other can be indexed afresh for lack of proof. */
-    public void round() {
+    public void start() {
+        term.whenever("Taking the digests of table " + term.state().name(), this::pending, PAUSE, this::takeNew);
+    }
+
+    /** A table does not rest meanwhile. */
+    public boolean pending() {
         TableState state = term.state();
-        List<DataFile> undigested = roundOf(state.filesAt(state.instant())
-                .filter(Digests::lacksDigest)
-                .sorted(Comparator.comparing((DataFile file) -> file.vector() == null)));
-        new Examiner(term)
-                .accept(undigested, List.of(), false, Effort.BACKGROUND)
-                .forEach(finding -> changed.add(finding.file().id()));
-        changed.addAll(new Summing(term).sum(roundOf(Summing.due(term.state()).stream()), Effort.BACKGROUND));
-        lastRound = state.instant();
+        return state.header().level() >= FilesSummed.LEVEL_OF_ONE_PASS
+                && (nextId < state.files().nextId() || firstLeft.get() < lastedBefore);
+    }
+
+    public void round() {
+        lastedBefore = nextIdAtLastRound;
+        nextIdAtLastRound = term.state().files().nextId();
+        term.changes().raise();
         replaceLostSums();
+    }
+
+    private void takeNew() {
+        long end = term.state().files().nextId();
+        if (firstLeft.get() < lastedBefore) {
+            nextId = Math.min(nextId, firstLeft.getAndSet(Long.MAX_VALUE));
+        }
+        boolean quiet = false;
+        for (List<DataFile> batch = nextBatch(end); !batch.isEmpty(); batch = nextBatch(end)) {
+            if (quiet && !building()) {
+                sum(batch);
+                nextId = batch.getLast().id() + 1;
+            } else {
+                awaitQuiet();
+                quiet = true;
+            }
+        }
+        nextId = end;
+    }
+
+    /** A take-in is usually followed by a build, and one build by the next. */
+    private void awaitQuiet() {
+        do {
+            term.awaitCondition(() -> !building());
+        } while (term.awaitCondition(Duration.ofMillis(term.settings().digestMillis()), this::building));
+    }
+
+    private boolean building() {
+        return term.state().indexes().values().stream().anyMatch(Index::building);
+    }
+
+    /** One task for every other slot, so that a build which begins meanwhile finds room at once, and all of it soon. */
+    private List<DataFile> nextBatch(long end) {
+        List<DataFile> wanted = term.state()
+                .files()
+                .between(nextId, end)
+                .filter(this::isUnguarded)
+                .filter(file -> !leaveToCompaction(file))
+                .limit(Summing.FILES_PER_BATCH)
+                .toList();
+        return Groups.packed(wanted, new Summing(term)::tasksFor).stream()
+                .limit(Math.max(1, term.board().slots() / 2))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private boolean isUnguarded(DataFile file) {
+        ParquetSource source = file.source();
+        return ((lacksDigest(file) && source.blockSums() == null) || Summing.lacksSums(source))
+                && !file.removed()
+                && !changed.contains(file.id())
+                && !Locations.isS3Uri(term.node().store().uriOf(source.location()));
+    }
+
+    private boolean leaveToCompaction(DataFile file) {
+        boolean left = file.id() >= lastedBefore && CompactionPlan.joinable(file, term.settings());
+        if (left) {
+            firstLeft.accumulateAndGet(file.id(), Math::min);
+        }
+        return left;
+    }
+
+    /** A file that fails its task, by its store's fault or by its size, does not keep the others from their sums. */
+    private void sum(List<DataFile> batch) {
+        try {
+            changed.addAll(new Summing(term).sum(batch, Effort.BACKGROUND));
+        } catch (TidemarkException failure) {
+            String location = UnreadableFiles.blamedIn(
+                            failure, batch.stream().map(file -> file.source().location()))
+                    .orElseThrow(() -> failure);
+            batch.stream()
+                    .filter(file -> file.source().location().equals(location))
+                    .forEach(file -> changed.add(file.id()));
+            throw failure;
+        }
     }
 
     /** A file that has changed gets none, and is not read again in this term. */
@@ -52,28 +145,14 @@ public final class Digests {
         sample.removeIf(file -> changed.contains(file.id()));
         Collections.shuffle(sample, term.scheduler().random());
         Summing summing = new Summing(term);
-        List<DataFile> lost =
-                roundOf(summing
-                        .withLostSums(
-                                sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList())
-                        .stream());
+        List<DataFile> lost = summing.withLostSums(
+                sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList());
         summing.sum(lost, Effort.BACKGROUND);
         List<DataFile> now = lost.stream()
                 .flatMap(file -> Stream.ofNullable(term.state().file(file.id())))
                 .filter(file -> file.source().storedSums() != null)
                 .toList();
         summing.withLostSums(now).forEach(file -> changed.add(file.id()));
-    }
-
-    private List<DataFile> roundOf(Stream<DataFile> files) {
-        List<DataFile> wanted = files.filter(file -> !changed.contains(file.id())
-                        && (file.addedAt() <= lastRound || !CompactionPlan.joinable(file, term.settings())))
-                .limit(FILES_PER_ROUND)
-                .toList();
-        return wanted.isEmpty()
-                ? wanted
-                : Groups.packed(wanted, file -> file.source().size() / BYTES_PER_ROUND)
-                        .getFirst();
     }
 
     static boolean lacksDigest(DataFile file) {

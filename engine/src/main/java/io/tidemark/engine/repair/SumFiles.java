@@ -5,6 +5,7 @@ import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.format.parquet.identity.RestoredFile;
@@ -14,13 +15,19 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Stores the block sums of files that have a digest. It leaves out those that cannot be read now. */
+/**
+ * Stores the block sums of files whose pages have no checksums. It leaves out those that cannot be read now. Files with
+ * no digest come only from {@link FilesSummed#LEVEL_OF_ONE_PASS} on.
+ */
 @Since(FilesSummed.FEATURE_LEVEL)
 public record SumFiles(List<DataFile> files, Output output) implements WritingTask<SumFiles.Summed> {
+    private static final Logger LOG = LoggerFactory.getLogger(SumFiles.class);
+
     public record Summed(Map<Long, FilesSummed.Sums> byFile, List<Slice> written) {}
 
     @Override
@@ -30,12 +37,11 @@ public record SumFiles(List<DataFile> files, Output output) implements WritingTa
         for (DataFile file : files) {
             ParquetSource source = file.source();
             try {
-                String sums = node.parquet().hasPageChecksums(source)
-                        ? ParquetSource.NEEDS_NO_SUMS
-                        : store(node, source, written);
-                byFile.put(file.id(), new FilesSummed.Sums(Objects.requireNonNull(source.digest()), sums));
+                byFile.put(
+                        file.id(),
+                        source.digest() == null ? firstSums(node, source, written) : sums(node, source, written));
             } catch (DamagedObjectException unreadable) {
-                // Whoever reads the file reports it.
+                LOG.warn("No checksums were taken. {}", unreadable.getMessage());
             }
         }
         return new Summed(byFile, written);
@@ -51,15 +57,34 @@ public record SumFiles(List<DataFile> files, Output output) implements WritingTa
         return Summed.class;
     }
 
+    private FilesSummed.Sums firstSums(NodeContext node, ParquetSource source, List<Slice> written) {
+        // A tiny file costs no more than a look at it, and its digest lets a repair accept it after a restore.
+        if (source.size() > ParquetFiles.WHOLE_FILE_BYTES && node.parquet().hasPageChecksums(source)) {
+            return new FilesSummed.Sums(null, ParquetSource.NEEDS_NO_SUMS, source.etag());
+        }
+        BlockSums sums = node.parquet().firstSums(source);
+        String location = ParquetSource.NEEDS_NO_SUMS;
+        if (source.size() > BlockSums.SMALL_FILE_BYTES) {
+            location = output.names(node, "sums").get();
+            written.add(store(node, location, sums));
+        }
+        return new FilesSummed.Sums(sums.digest(), location, source.etag());
+    }
+
     /** A file that has changed gets a name with no object, which makes each reader hold it to its digest. */
-    private String store(NodeContext node, ParquetSource source, List<Slice> written) {
+    private FilesSummed.Sums sums(NodeContext node, ParquetSource source, List<Slice> written) {
+        if (node.parquet().hasPageChecksums(source)) {
+            return new FilesSummed.Sums(source.digest(), ParquetSource.NEEDS_NO_SUMS, null);
+        }
         String location = output.names(node, "sums").get();
         BlockSums.take(RestoredFile.storeFor(node.store(), node.cache(), source), source)
-                .map(BlockSums::encode)
-                .ifPresent(bytes -> {
-                    node.store().put(location, bytes);
-                    written.add(new Slice(location, 0, bytes.length));
-                });
-        return location;
+                .ifPresent(sums -> written.add(store(node, location, sums)));
+        return new FilesSummed.Sums(source.digest(), location, null);
+    }
+
+    private static Slice store(NodeContext node, String location, BlockSums sums) {
+        byte[] bytes = sums.encode();
+        node.store().put(location, bytes);
+        return new Slice(location, 0, bytes.length);
     }
 }

@@ -22,7 +22,8 @@ import java.util.TreeMap;
 
 /** Has workers take the block sums of large files, so that a read of a few rows can be held to a file's digest. */
 record Summing(Term term) {
-    private static final int FILES_PER_BATCH = 256;
+    static final int FILES_PER_BATCH = 256;
+    private static final int FILES_PER_TASK = 32;
     private static final int PARALLEL_LOOKS = 16;
 
     static List<DataFile> due(TableState state) {
@@ -68,12 +69,16 @@ record Summing(Term term) {
                 .toList();
     }
 
+    /** The share of a task that a file takes. */
+    double tasksFor(DataFile file) {
+        return Math.clamp((double) file.source().size() / term.settings().fileBytes(), 1.0 / FILES_PER_TASK, 1);
+    }
+
     private List<Long> sumBatch(List<DataFile> batch, Effort effort) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, effort.patience())) {
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
-            double taskBytes = term.settings().fileBytes();
             Map<Long, FilesSummed.Sums> summed = new TreeMap<>();
-            job.awaitAll(Groups.packed(batch, file -> file.source().size() / taskBytes).stream()
+            job.awaitAll(Groups.packed(batch, this::tasksFor).stream()
                             .map(group -> job.run(new SumFiles(group, job.output()), tasks))
                             .toList())
                     .forEach(result -> summed.putAll(result.byFile()));
@@ -85,7 +90,7 @@ record Summing(Term term) {
         }
     }
 
-    private static boolean lacksSums(ParquetSource file) {
+    static boolean lacksSums(ParquetSource file) {
         return file.digest() != null && file.blockSums() == null && file.size() > BlockSums.SMALL_FILE_BYTES;
     }
 }

@@ -40,7 +40,7 @@ import org.roaringbitmap.RoaringBitmap;
 /** Inspects and opens the Parquet files of a store. */
 public final class ParquetFiles {
     /** Reading this much costs no more than the request for a footer does. */
-    static final int WHOLE_FILE_BYTES = 256 << 10;
+    public static final int WHOLE_FILE_BYTES = 256 << 10;
 
     private record FooterKey(ParquetSource origin) implements CacheKey {}
 
@@ -157,8 +157,17 @@ public final class ParquetFiles {
 
     /** Decodes every page, and throws at one that fails its checksum or cannot be decoded. */
     public void requireSoundPages(ParquetSource source) {
-        StoredFile file = stored(source);
-        footer(source).groups().stream()
+        requireSoundPages(stored(source), footer(source));
+    }
+
+    /** The first digest and sums of a file. The same pass decodes its pages, as a digest of rot would refuse the sound file. */
+    public BlockSums firstSums(ParquetSource source) {
+        Footer footer = footer(source);
+        return BlockSums.take(stored(source).store(), source, file -> requireSoundPages(file, footer));
+    }
+
+    private void requireSoundPages(StoredFile file, Footer footer) {
+        footer.groups().stream()
                 .flatMap(group -> group.chunks().stream())
                 .forEach(chunk -> PageStream.requireSound(file, chunk, scheduler::giveWay));
     }

@@ -28,7 +28,7 @@ public record ParquetSource(
         @Since(3) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
         String blockSums)
         implements Origin {
-    /** For a file whose pages have checksums. */
+    /** For a file whose pages have checksums, or that is small enough for its readers to take them. */
     public static final String NEEDS_NO_SUMS = "";
 
     public ParquetSource(

@@ -1,17 +1,39 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.Since;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Large files that others wrote get their block sums, by file id. No answer changes. */
+/** Files that others wrote get their block sums, and some their first digest, by file id. No answer changes. */
 @Since(FilesSummed.FEATURE_LEVEL)
 public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
     public static final int FEATURE_LEVEL = 3;
 
-    /** @param digest that of the bytes which were summed */
-    public record Sums(String digest, String location) {}
+    /** From this level on a file needs no digest before its sums. */
+    public static final int LEVEL_OF_ONE_PASS = 4;
+
+    /**
+     * @param digest that of the bytes which were summed, or null if their pages have checksums and were not read
+     * @param etag set if the file had no digest. Only this version of it was looked at.
+     */
+    public record Sums(
+            @Nullable String digest,
+            String location,
+            @Since(LEVEL_OF_ONE_PASS) @Nullable String etag) {
+        /** The file as it is if a repair has changed it meanwhile. */
+        ParquetSource addedTo(ParquetSource file) {
+            if (file.digest() != null) {
+                return file.digest().equals(digest) ? file.withBlockSums(location) : file;
+            }
+            if (etag == null || !etag.equals(file.etag())) {
+                return file;
+            }
+            return (digest == null ? file : file.withIdentity(etag, digest)).withBlockSums(location);
+        }
+    }
 
     @Override
     public Verdict decide(TableState state) {
@@ -22,9 +44,8 @@ public record FilesSummed(long pin, Map<Long, Sums> files) implements Change {
     @Override
     public void apply(Draft draft) {
         files.forEach((id, sums) -> {
-            if (draft.files.find(id) instanceof DataFile file
-                    && sums.digest().equals(file.source().digest())) {
-                draft.files = draft.files.replace(file.withSource(file.source().withBlockSums(sums.location())));
+            if (draft.files.find(id) instanceof DataFile file) {
+                draft.files = draft.files.replace(file.withSource(sums.addedTo(file.source())));
             }
         });
     }

@@ -64,6 +64,10 @@ final class Closing {
         Duration loadTime = Objects.requireNonNullElse(table.watch().loadTime(), Duration.ZERO);
         boolean needed = table.takeovers().leadership().isPresent()
                 ? Hibernation.mustStayOpen(state)
+                        || table.takeovers()
+                                .leadership()
+                                .filter(leader -> leader.jobs().takesDigests())
+                                .isPresent()
                 : !state.leader().asleep()
                         && (state.leader().url().equals(host.url())
                                 || host.placement().keeps(state.id()));

@@ -3,13 +3,17 @@ package io.tidemark.format.parquet.identity;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checksum of each block of a file whose pages have none. They are taken from bytes that match the file's digest, and
@@ -29,9 +33,11 @@ public final class BlockSums {
     private final ParquetSource file;
     private final int blockBytes;
     private final int[] sums;
+    private String digest;
 
     private BlockSums(ParquetSource file) {
         this.file = file;
+        this.digest = Objects.requireNonNullElse(file.digest(), "");
         this.blockBytes =
                 Math.toIntExact(Math.max(LEAST_BLOCK_BYTES, 2 * Long.highestOneBit(file.size() / MOST_BLOCKS)));
         this.sums = new int[blockOf(file.size() - 1) + 1];
@@ -39,19 +45,68 @@ public final class BlockSums {
 
     /** Reads the whole file. Empty if its bytes are not those of its digest. */
     public static Optional<BlockSums> take(ObjectStore store, ParquetSource file) {
-        BlockSums taken = new BlockSums(file);
-        MessageDigest digest = ContentDigest.start();
-        int step = taken.readBytes();
-        for (long offset = 0; offset < file.size(); offset += step) {
-            byte[] bytes =
-                    store.read(new Slice(file.location(), offset, Math.min(step, file.size() - offset)), file.etag());
-            digest.update(bytes);
-            for (int at = 0; at < bytes.length; at += taken.blockBytes) {
-                taken.sums[taken.blockOf(offset + at)] =
-                        Envelope.checksum(bytes, at, Math.min(taken.blockBytes, bytes.length - at));
+        return Optional.of(take(store, file, riding -> {})).filter(sums -> sums.digest.equals(file.digest()));
+    }
+
+    /**
+     * Reads the whole file once, for its sums and its digest.
+     *
+     * @param reader gets the file. What it reads in ascending order costs no further request.
+     */
+    public static BlockSums take(ObjectStore store, ParquetSource file, Consumer<StoredFile> reader) {
+        Pass pass = new BlockSums(file).new Pass(store);
+        reader.accept(new StoredFile(pass, file.location(), file.etag()));
+        return pass.finish();
+    }
+
+    private final class Pass extends ForwardingStore {
+        private final MessageDigest hash = ContentDigest.start();
+        private byte[] step = {};
+        private long stepStart;
+
+        Pass(ObjectStore store) {
+            super(store);
+        }
+
+        @Override
+        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+            long end = slice.offset() + slice.length();
+            if (slice.offset() < stepStart || end > file.size()) {
+                super.read(slice, etag, target, targetOffset);
+                return;
+            }
+            for (long at = slice.offset(); at < end; ) {
+                advanceTo(at);
+                int count = (int) (Math.min(end, stepStart + step.length) - at);
+                System.arraycopy(
+                        step, (int) (at - stepStart), target, targetOffset + (int) (at - slice.offset()), count);
+                at += count;
             }
         }
-        return Optional.of(taken).filter(sums -> ContentDigest.finish(digest).equals(file.digest()));
+
+        private void advanceTo(long offset) {
+            while (stepStart + step.length <= offset) {
+                stepStart += step.length;
+                step = inner.read(
+                        new Slice(file.location(), stepStart, Math.min(readBytes(), file.size() - stepStart)),
+                        file.etag());
+                hash.update(step);
+                for (int at = 0; at < step.length; at += blockBytes) {
+                    sums[blockOf(stepStart + at)] = Envelope.checksum(step, at, Math.min(blockBytes, step.length - at));
+                }
+            }
+        }
+
+        BlockSums finish() {
+            advanceTo(file.size() - 1);
+            digest = ContentDigest.finish(hash);
+            return BlockSums.this;
+        }
+    }
+
+    /** That of the bytes which were summed. */
+    public String digest() {
+        return digest;
     }
 
     public static BlockSums decode(byte[] sealed, String location, ParquetSource file) {
@@ -110,6 +165,6 @@ public final class BlockSums {
     }
 
     private byte[] digestBytes() {
-        return Objects.requireNonNull(file.digest()).getBytes(StandardCharsets.US_ASCII);
+        return digest.getBytes(StandardCharsets.US_ASCII);
     }
 }
