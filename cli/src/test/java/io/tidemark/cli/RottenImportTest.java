@@ -98,6 +98,21 @@ class RottenImportTest {
         }
     }
 
+    @Test
+    void anImportGetsItsSumsUnaskedAndThenNamesAFlippedBit() throws IOException {
+        Path other = folder.resolve("other");
+        try (Site quiet =
+                new Site(other, other.resolve("store"), "--set=upkeep_millis=3600000", "--set=digest_millis=1")) {
+            file = quiet.put("t/unasked.parquet", 1, ROWS);
+            quiet.shell.ok("import t lake/t");
+            Site.eventually().until(() -> !sumsBelow(other).isEmpty());
+            flipABit();
+
+            // The sums count from their record on, which follows them.
+            Site.eventually().untilAsserted(() -> quiet.shell.fails(1, "scan t", "unasked.parquet"));
+        }
+    }
+
     private List<Path> sums() {
         return sumsBelow(folder);
     }

@@ -89,6 +89,7 @@ class BudgetTest {
     private static final int ROWS = 6000;
     private static final int PAYLOAD_BYTES = 4000;
     private static final long FOOTER_READ = 32 << 10;
+    private static final String ON_S3 = "as-if-on-s3/";
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private record WideFile(Path path, long size, long idBytes, long postcodeBytes) {
@@ -182,15 +183,16 @@ class BudgetTest {
     }
 
     @Test
-    void aFileWithNoPageChecksumsIsReadOnceForItsDigestAndSums() throws IOException {
+    void aFileThatNeitherItsPagesNorItsStoreGuardIsReadOnceForItsSums() throws IOException {
         WideFile file = write("unguarded/0.parquet", 9, false);
+        WideFile onS3 = write(ON_S3 + "0.parquet", 9, false);
         start(Duration.ofMillis(1));
         create(List.of());
-        commit("first", false, List.of(file));
-        awaitSums();
+        commit("first", false, List.of(onS3, file));
+        // Files get their sums in order.
+        await().atMost(PATIENCE).until(() -> server.table("t").file(1).source().storedSums() != null);
 
-        assertThat(server.table("t").file(0).source().storedSums()).isNotNull();
-        assertThat(spent().bytes).isBetween(file.size, file.size + 2 * FOOTER_READ);
+        assertThat(spent().bytes).isBetween(file.size, file.size + 3 * FOOTER_READ);
     }
 
     @ParameterizedTest
@@ -320,6 +322,11 @@ class BudgetTest {
         public Optional<ObjectInfo> stat(String location) {
             looks.addAndGet(isData(location) ? 1 : 0);
             return super.stat(location);
+        }
+
+        @Override
+        public boolean keepsChecksums(String location) {
+            return location.contains(ON_S3);
         }
 
         @Override

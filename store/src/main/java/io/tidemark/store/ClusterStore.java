@@ -215,6 +215,11 @@ public final class ClusterStore implements ObjectStore {
 
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
     @Override
+    public boolean keepsChecksums(String location) {
+        return Locations.isS3Uri(uriOf(location));
+    }
+
+    @Override
     public String uriOf(String location) {
         if (Locations.isUri(location)) {
             return location;

@@ -55,6 +55,11 @@ public interface ObjectStore extends AutoCloseable {
         return Optional.of("");
     }
 
+    /** Whether the object's store would itself notice a flipped bit in it, as S3 does and a folder does not. */
+    default boolean keepsChecksums(String location) {
+        return false;
+    }
+
     default StoreHealth health() {
         return StoreHealth.UNWATCHED;
     }

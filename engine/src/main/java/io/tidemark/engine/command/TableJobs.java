@@ -256,7 +256,7 @@ public final class TableJobs {
     private void tidyIfDue() {
         if (tidyRounds.due(upkeepInterval())) {
             tidyRounds.run(() -> {
-                term.lifetime().attempt("Replacing lost sums", digests::round);
+                term.lifetime().attempt("Replacing lost sums", digests::replaceLostSums);
                 term.lifetime().attempt("Settling", settling::tidy);
             });
         }

@@ -7,7 +7,6 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.store.Locations;
 import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -18,32 +17,31 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
  * Gives the files taken in place their digests and sums, soon after they came and never during a build. It reads a file
- * whole only if nothing else would notice a flipped bit: its pages have no checksums, and it is not on S3, which has its own.
+ * whole only if nothing else would notice a flipped bit: neither its pages nor its store have checksums.
  */
 public final class Digests {
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final long NONE = Long.MAX_VALUE;
     private static final int SUMS_LOOKED_AT_PER_ROUND = 8;
 
     private final Term term;
     private final Set<Long> changed = ConcurrentHashMap.newKeySet();
-    /** The files before this one have been dealt with, or left to compaction. */
+    /** The files before this one have been dealt with, or put off. */
     private volatile long nextId;
-    /** The first of those that were left to compaction, which soon takes a small file unless it finds no other. */
-    private final AtomicLong firstLeft = new AtomicLong(Long.MAX_VALUE);
-    /** The files before this one have outlasted a round of upkeep, or a term. */
+    /** The first that was put off, after a fault or because compaction soon takes a small file unless it finds no other. */
+    private volatile long firstPutOff = NONE;
+    /** The files before this one have had their chance of compaction. */
     private volatile long lastedBefore;
 
-    private long nextIdAtLastRound;
+    private volatile boolean revisits;
 
     public Digests(Term term) {
         this.term = term;
         this.lastedBefore = term.state().files().nextId();
-        this.nextIdAtLastRound = lastedBefore;
     }
 
     public void start() {
@@ -54,26 +52,24 @@ public final class Digests {
     public boolean pending() {
         TableState state = term.state();
         return state.header().level() >= FilesSummed.LEVEL_OF_ONE_PASS
-                && (nextId < state.files().nextId() || firstLeft.get() < lastedBefore);
-    }
-
-    public void round() {
-        lastedBefore = nextIdAtLastRound;
-        nextIdAtLastRound = term.state().files().nextId();
-        term.changes().raise();
-        replaceLostSums();
+                && (nextId < state.files().nextId() || revisits);
     }
 
     private void takeNew() {
         long end = term.state().files().nextId();
-        if (firstLeft.get() < lastedBefore) {
-            nextId = Math.min(nextId, firstLeft.getAndSet(Long.MAX_VALUE));
+        if (revisits) {
+            nextId = Math.min(nextId, firstPutOff);
+            firstPutOff = NONE;
+            revisits = false;
         }
         boolean quiet = false;
         for (List<DataFile> batch = nextBatch(end); !batch.isEmpty(); batch = nextBatch(end)) {
             if (quiet && !building()) {
-                sum(batch);
-                nextId = batch.getLast().id() + 1;
+                try {
+                    sum(batch);
+                } finally {
+                    nextId = batch.getLast().id() + 1;
+                }
             } else {
                 awaitQuiet();
                 quiet = true;
@@ -113,15 +109,28 @@ public final class Digests {
         return ((lacksDigest(file) && source.blockSums() == null) || Summing.lacksSums(source))
                 && !file.removed()
                 && !changed.contains(file.id())
-                && !Locations.isS3Uri(term.node().store().uriOf(source.location()));
+                && !term.node().store().keepsChecksums(source.location());
     }
 
     private boolean leaveToCompaction(DataFile file) {
         boolean left = file.id() >= lastedBefore && CompactionPlan.joinable(file, term.settings());
         if (left) {
-            firstLeft.accumulateAndGet(file.id(), Math::min);
+            putOff(file);
         }
         return left;
+    }
+
+    private void putOff(DataFile file) {
+        boolean first = firstPutOff == NONE;
+        firstPutOff = Math.min(firstPutOff, file.id());
+        if (first) {
+            long known = term.state().files().nextId();
+            term.scheduler().after(Duration.ofMillis(term.settings().upkeepMillis()), () -> {
+                lastedBefore = known;
+                revisits = true;
+                term.changes().raise();
+            });
+        }
     }
 
     /** A file that fails its task, by its store's fault or by its size, does not keep the others from their sums. */
@@ -129,18 +138,18 @@ public final class Digests {
         try {
             changed.addAll(new Summing(term).sum(batch, Effort.BACKGROUND));
         } catch (TidemarkException failure) {
-            String location = UnreadableFiles.blamedIn(
+            putOff(batch.getFirst());
+            UnreadableFiles.blamedIn(
                             failure, batch.stream().map(file -> file.source().location()))
-                    .orElseThrow(() -> failure);
-            batch.stream()
-                    .filter(file -> file.source().location().equals(location))
-                    .forEach(file -> changed.add(file.id()));
+                    .ifPresent(location -> batch.stream()
+                            .filter(file -> file.source().location().equals(location))
+                            .forEach(file -> changed.add(file.id())));
             throw failure;
         }
     }
 
     /** A file that has changed gets none, and is not read again in this term. */
-    private void replaceLostSums() {
+    public void replaceLostSums() {
         List<DataFile> sample = new ArrayList<>(Summing.withStoredSums(term.state()));
         sample.removeIf(file -> changed.contains(file.id()));
         Collections.shuffle(sample, term.scheduler().random());

@@ -103,6 +103,20 @@ class TakeInTest {
     }
 
     @Test
+    void aBrokenPageFailsOnlyTheReadsOfItsColumnAndGetsNoDigest() throws IOException {
+        writeLarge(ORDINARY);
+        byte[] bytes = fixture.store.get(NAME);
+        bytes[bytes.length / 2] ^= 1;
+        fixture.store.put(NAME, bytes);
+        ParquetSource source = takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA);
+        ParquetReader reader = fixture.files.open(source);
+
+        assertThat(Fixture.keys(reader, SCHEMA.columns().subList(0, 1))).hasSize(ROWS_OF_A_LARGE_FILE);
+        assertThatThrownBy(() -> Fixture.scan(reader, SCHEMA.columns())).hasMessageContainingAll(NAME, "'text'");
+        assertThatThrownBy(() -> fixture.files.firstSums(source)).hasMessageContainingAll(NAME, "checksum");
+    }
+
+    @Test
     void aTimeThatArrowWouldMisreadIsFoundWhenTheFileIsHandedOut() throws IOException {
         MisreadFiles misread = new MisreadFiles(fixture.files, Fixture.SCHEDULER, cache);
         for (int year : List.of(9999, 2027)) {

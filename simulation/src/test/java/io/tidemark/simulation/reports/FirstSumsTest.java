@@ -42,8 +42,8 @@ class FirstSumsTest {
     void theyWaitForOneBuildAfterAnother() {
         afterAnImport(Map.of(), story -> {
             long before = undigested(story);
-            for (Layout layout : List.of(Layout.SORTED, Layout.HASH, Layout.SORTED, Layout.HASH)) {
-                story.client.process().sleep(QUIET.dividedBy(2));
+            for (Layout layout : List.of(Layout.SORTED, Layout.HASH)) {
+                story.client.process().sleep(QUIET.minusSeconds(2));
                 story.client.plan("index-" + story.state().indexes().size(), List.of("id"), layout, 0);
                 story.awaitIndexes();
                 assertThat(undigested(story)).isEqualTo(before);

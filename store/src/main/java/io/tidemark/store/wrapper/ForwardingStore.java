@@ -142,6 +142,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean keepsChecksums(String location) {
+        return inner.keepsChecksums(location);
+    }
+
+    @Override
     public String uriOf(String location) {
         return inner.uriOf(location);
     }
