@@ -1,7 +1,6 @@
 package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +14,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
@@ -29,7 +29,7 @@ class AppendedNaNTest extends WithJavaCatalog {
     private static final TableIdentifier NAME = TableIdentifier.of("default", "parcels");
 
     @Test
-    void onlyAFilterOnAColumnThatHidesOneIsRefused() throws IOException {
+    void aFilterFindsOneThatTheAppendedFileHid() throws IOException {
         Table table = catalog.createTable(
                 NAME,
                 new Schema(
@@ -54,9 +54,10 @@ class AppendedNaNTest extends WithJavaCatalog {
         assertThat(served.newScan().filter(Expressions.equal("fee", 4.5)).planFiles())
                 .hasSize(1);
         for (String column : List.of("kg", "cm")) {
-            assertThatThrownBy(() ->
-                            served.newScan().filter(Expressions.isNaN(column)).planFiles())
-                    .hasMessageContaining("hide a NaN");
+            assertThat(IcebergGenerics.read(served)
+                            .where(Expressions.isNaN(column))
+                            .build())
+                    .hasSize(1);
         }
         try (RESTCatalog manifests = StockClients.connect(cluster.url(0), Map.of("warehouse", "manifests"))) {
             assertThat(manifests.loadTable(NAME).newScan().planFiles()).hasSize(1);

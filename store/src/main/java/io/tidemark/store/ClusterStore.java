@@ -149,6 +149,12 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public boolean copyWithin(ObjectInfo original, String location) {
+        return holder(original.location()).equals(holder(location))
+                && holder(location).copyWithin(original, location);
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         return reading(location, () -> holder(location).stat(location));
     }

@@ -73,6 +73,11 @@ public interface ObjectStore extends AutoCloseable {
     /** Streams a large object in bounded memory. */
     Upload upload(String location);
 
+    /** Has the store itself copy that version of an object to a unique name. False if it cannot, or the version is not there. */
+    default boolean copyWithin(ObjectInfo original, String location) {
+        return false;
+    }
+
     Optional<ObjectInfo> stat(String location);
 
     /** The first {@code limit} objects, in name order, below a folder whose name ends in a slash. */

@@ -59,6 +59,19 @@ class S3StoreTest extends StoreContract {
     }
 
     @Test
+    void copiesOnlyTheVersionThatItIsGiven() {
+        store.put("in/a b+é", new byte[] {1, 2});
+        ObjectInfo first = store.stat("in/a b+é").orElseThrow();
+        assertThat(store.copyWithin(first, "copy")).isTrue();
+        store.put("in/a b+é", new byte[] {3, 4});
+        assertThat(store.copyWithin(first, "late")).isFalse();
+        store.delete(List.of("in/a b+é"));
+        assertThat(store.copyWithin(first, "late")).isFalse();
+        assertThat(store.get("copy")).containsExactly(1, 2);
+        assertThat(store.stat("late")).isEmpty();
+    }
+
+    @Test
     void findsAndAbortsTheUploadsOfKilledWriters() {
         List<String> folders = List.of("tables/t/");
         byte[] twoParts = new byte[17 << 20];

@@ -201,6 +201,22 @@ public final class ParquetFiles {
         return fromFooter(source, List.of(column), FileBounds::rowsBelowANumber);
     }
 
+    /** Whether some Iceberg reader would misread an inspected file, and would not in a copy by our writer. */
+    public boolean misleadsOthers(ParquetSource source) {
+        if (source.binding().quirk() != null || source.binding().displaced()) {
+            return true;
+        }
+        if (!MisleadingValues.canBeIn(footer(source))) {
+            return false;
+        }
+        StoredFile file = stored(source);
+        Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
+        return FooterTurns.CHECKING.during(scheduler, source.footerLength(), () -> {
+            FileMetaData metadata = trailer.decode();
+            return MisleadingValues.areIn(file, Footer.of(trailer, metadata), metadata, scheduler);
+        });
+    }
+
     boolean hasUnportableTypes(ParquetSource source) {
         return fromFooter(source, List.of(), (metadata, projection) -> UnportableTypes.areIn(metadata));
     }

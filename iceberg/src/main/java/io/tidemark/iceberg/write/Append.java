@@ -9,6 +9,7 @@ import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Json;
@@ -164,7 +165,9 @@ final class Append {
                 Json.read("manifest", () -> ClientFiles.read(store, policy, new TablePaths(table.id()), snapshots)));
     }
 
-    Prepared prepare(NodeContext context, TableSpec table, ClientFiles files, OwnCopies copies) {
+    Prepared prepare(NodeContext node, TableHeader header, TableSpec table, ClientFiles files, Sender sender) {
+        NodeContext context = node.during(TakeIn.of(node.store(), header.level()));
+        OwnCopies copies = new OwnCopies(context, header, sender.deletesAfter503());
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);
         }

@@ -3,8 +3,12 @@ package io.tidemark.iceberg.write;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.format.parquet.GeoNotes;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -12,11 +16,13 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.iceberg.TableProperties;
 
 /**
  * Copies the files that a client wrote for a commit. A client deletes them if it takes its commit for failed, which a proxy's
- * error can make it do after the commit has landed.
+ * error can make it do after the commit has landed. A file that some reader would get wrong is written anew.
  *
  * @param deletesAfter503 the client does that after a common error, and not only after a rare one
  */
@@ -25,6 +31,9 @@ record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503
     private static final int LONGEST_NAME = 100;
     private static final int READ_BYTES = 4 << 20;
     private static final long MOST_BYTES_IN_MEMORY = 64 << 20;
+    private static final long GROUP_BYTES = Math.clamp(HeapGate.CAPACITY / 4, 1 << 20, ParquetWriter.GROUP_BYTES);
+    /** The pages that are read, the row group that is written, and the upload's parts. */
+    private static final int COPIES_OF_A_GROUP = 3;
 
     /** The files to commit, in the same order. */
     List<ParquetSource> inPlaceOf(List<ParquetSource> files) {
@@ -46,11 +55,18 @@ record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503
         // Cleanup treats it as it does the client's files, so it goes if it is never committed.
         String location = new TablePaths(table.id()).incoming() + "copies/"
                 + context.scheduler().uniqueName() + "-" + nameOf(file);
-        ObjectInfo copy = HeapGate.during(
-                context.scheduler(),
-                Math.min(2 * file.size(), MOST_BYTES_IN_MEMORY),
-                "a copy of " + file.location(),
-                () -> copy(file, location));
+        if (context.parquet().misleadsOthers(file)) {
+            return rewrite(file, location);
+        }
+        ObjectInfo original = new ObjectInfo(file.location(), file.size(), Objects.requireNonNull(file.etag()));
+        if (!context.store().copyWithin(original, location)) {
+            inTurn(file, Math.min(2 * file.size(), MOST_BYTES_IN_MEMORY), () -> stream(file, location));
+        }
+        ObjectInfo copy = context.store()
+                .stat(location)
+                .filter(stored -> stored.size() == file.size())
+                .orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error("The store did not keep the copy of " + file.location()));
         return new ParquetSource(
                 location,
                 file.size(),
@@ -68,7 +84,25 @@ record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503
         return name.substring(Math.max(0, name.length() - LONGEST_NAME)).replaceAll("[^A-Za-z0-9._-]", "_");
     }
 
-    private ObjectInfo copy(ParquetSource file, String location) {
+    private ParquetSource rewrite(ParquetSource file, String location) {
+        List<Column> columns = table.schema().columns();
+        long bytes = COPIES_OF_A_GROUP * Math.min(2 * file.size(), GROUP_BYTES)
+                + ParquetWriter.pageBytes(columns, file.rows());
+        return inTurn(file, bytes, () -> {
+            try (Upload upload = context.store().upload(location)) {
+                ParquetWriter writer = new ParquetWriter(columns, upload, GROUP_BYTES);
+                ParquetReader reader = context.parquet().openForCopy(file);
+                reader.rows(columns).forEachRemaining(writer::write);
+                GeoNotes geometries = new GeoNotes(columns);
+                geometries.add(reader);
+                ParquetSource written = writer.finish(location, geometries.common());
+                upload.finish();
+                return written;
+            }
+        });
+    }
+
+    private boolean stream(ParquetSource file, String location) {
         ObjectStore store = context.store();
         try (Upload upload = store.upload(location)) {
             for (long offset = 0; offset < file.size(); offset += READ_BYTES) {
@@ -78,9 +112,10 @@ record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503
             }
             upload.finish();
         }
-        return store.stat(location)
-                .filter(stored -> stored.size() == file.size())
-                .orElseThrow(
-                        () -> ErrorCode.UNAVAILABLE.error("The store did not keep the copy of " + file.location()));
+        return true;
+    }
+
+    private <T> T inTurn(ParquetSource file, long bytes, Supplier<T> work) {
+        return HeapGate.during(context.scheduler(), bytes, "a copy of " + file.location(), work);
     }
 }

@@ -136,8 +136,7 @@ public final class TableCommitter {
                     }
                     server.fileRoom().require(files.data().size());
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
-                    Append.Prepared prepared = append.prepare(
-                            context, empty, files, new OwnCopies(context, header, sender.deletesAfter503()));
+                    Append.Prepared prepared = append.prepare(context, header, empty, files, sender);
                     server.createTable(
                             vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable())));
                     discard(files);
@@ -171,11 +170,10 @@ public final class TableCommitter {
             throw Updates.refuse("append and change the table in one commit", "commit the columns or properties first");
         }
         SnapshotTerms terms = append.terms(state, requirements, sender);
-        OwnCopies copies = new OwnCopies(context, state.header(), sender.deletesAfter503());
         try {
             ClientFiles files = append.files(context.store(), policy, state.header());
             server.fileRoom().require(files.data().size());
-            Append.Prepared prepared = append.prepare(context, state.spec(), files, copies);
+            Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
             if (append.keysUnwrittenSince(state, sender) instanceof Long readAt) {
                 commitUnlessKeysWritten(state, readAt, prepared, terms, sender.caller());
             } else {

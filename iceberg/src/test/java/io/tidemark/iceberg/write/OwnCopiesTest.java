@@ -9,12 +9,16 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.TableHeader;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +32,9 @@ class OwnCopiesTest {
     private static final String TABLE = "0".repeat(32);
 
     private final Map<String, Long> written = new ConcurrentHashMap<>();
+    private byte[] footer = {};
+    private boolean storeCopies;
+    private long bytesRead;
 
     @Test
     void aCommitOfOverAGibibyteIsCopied() {
@@ -37,14 +44,29 @@ class OwnCopiesTest {
     }
 
     @Test
+    void aStoreThatCanCopyMovesNothingButTheFooterThroughTheServer() {
+        storeCopies = true;
+        long size = 40 << 20;
+        String copy = committedFor("incoming/" + TABLE + "/data/a.parquet", size, Map.of());
+        assertThat(written).isEqualTo(Map.of(copy, size));
+        assertThat(bytesRead).isLessThan(1000);
+    }
+
+    @Test
     void ofFilesOutsideTheStoreThoseAreCopiedThatTheClientWrote() {
         Map<String, String> properties = Map.of("write.data.path", "s3a://lake/data/");
-        assertThat(committedFor("s3://lake/data/a.parquet", 9, properties)).contains("/copies/");
-        assertThat(committedFor("s3://lake/data2/a.parquet", 9, properties)).isEqualTo("s3://lake/data2/a.parquet");
+        assertThat(committedFor("s3://lake/data/a.parquet", 900, properties)).contains("/copies/");
+        assertThat(committedFor("s3://lake/data2/a.parquet", 900, properties)).isEqualTo("s3://lake/data2/a.parquet");
     }
 
     private String committedFor(String location, long size, Map<String, String> properties) {
         Description columns = Description.of(new Schema(Types.NestedField.optional(1, "a", Types.LongType.get())));
+        TableHeader table = TableHeaders.of(TABLE, "t", columns, 0, properties);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(table.schema().columns(), bytes);
+        writer.write(new Object[] {1L});
+        ParquetSource real = writer.finish(location);
+        footer = Arrays.copyOfRange(bytes.toByteArray(), bytes.size() - real.footerLength(), bytes.size());
         try (SystemScheduler scheduler = new SystemScheduler()) {
             NodeContext context = new NodeContext(
                     scheduler,
@@ -53,8 +75,9 @@ class OwnCopiesTest {
                     (url, message, timeout) -> message,
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT);
-            return new OwnCopies(context, TableHeaders.of(TABLE, "t", columns, 0, properties), false)
-                    .inPlaceOf(List.of(new ParquetSource(location, size, "etag", 8, 0, 1, Binding.BY_NAME)))
+            return new OwnCopies(context, table, false)
+                    .inPlaceOf(List.of(new ParquetSource(
+                            location, size, "etag", footer.length, real.footerChecksum(), 1, Binding.BY_NAME)))
                     .getFirst()
                     .location();
         }
@@ -66,7 +89,20 @@ class OwnCopiesTest {
         }
 
         @Override
-        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {}
+        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+            bytesRead += slice.length();
+            if (slice.length() == footer.length) {
+                System.arraycopy(footer, 0, target, targetOffset, footer.length);
+            }
+        }
+
+        @Override
+        public boolean copyWithin(ObjectInfo original, String location) {
+            if (storeCopies) {
+                written.put(location, original.size());
+            }
+            return storeCopies;
+        }
 
         @Override
         public Upload upload(String location) {

@@ -7,6 +7,7 @@ import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
@@ -36,6 +37,12 @@ public record Encryption(
         }
         if (context.request() instanceof CreateMultipartUploadRequest upload) {
             return upload.toBuilder()
+                    .serverSideEncryption(kind)
+                    .ssekmsKeyId(kmsKey)
+                    .build();
+        }
+        if (context.request() instanceof CopyObjectRequest copy) {
+            return copy.toBuilder()
                     .serverSideEncryption(kind)
                     .ssekmsKeyId(kmsKey)
                     .build();

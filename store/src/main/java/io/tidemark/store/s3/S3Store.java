@@ -31,6 +31,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Store implements ObjectStore {
     private static final int KEYS_PER_REQUEST = 1000;
     private static final int DELETE_ATTEMPTS = 3;
+    private static final int NOT_IMPLEMENTED = 501;
+    /** A store may say nothing while it copies, and a request times out after 20 s of silence. */
+    private static final long LARGEST_COPY_BYTES = 600L << 20;
 
     private final S3Address root;
     private final Optional<String> remoteHost;
@@ -97,6 +100,28 @@ public final class S3Store implements ObjectStore {
     @Override
     public Upload upload(String location) {
         return new S3Upload(client, own(location));
+    }
+
+    @Override
+    public boolean copyWithin(ObjectInfo original, String location) {
+        S3Address from = readable(original.location());
+        S3Address object = own(location);
+        return original.size() <= LARGEST_COPY_BYTES
+                && S3Errors.call("write", object, () -> {
+                    try {
+                        client.copyObject(copy -> copy.sourceBucket(from.bucket())
+                                .sourceKey(from.key())
+                                .copySourceIfMatch('"' + original.etag() + '"')
+                                .destinationBucket(object.bucket())
+                                .destinationKey(object.key()));
+                        return true;
+                    } catch (S3Exception e) {
+                        if (e.statusCode() != NOT_IMPLEMENTED && S3Errors.mayPass(e)) {
+                            throw e;
+                        }
+                        return false;
+                    }
+                });
     }
 
     @Override

@@ -95,6 +95,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean copyWithin(ObjectInfo original, String location) {
+        return around(RequestKind.UPLOAD, () -> holder(location).copyWithin(original, location), copied -> 0);
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         return around(RequestKind.STAT, () -> holder(location).stat(location), info -> 0);
     }
