@@ -139,6 +139,7 @@ class FollowTest {
     void dropIt() {
         catalog.setAwayForFollowers(false);
         catalog.setAwayForFullLoads(false);
+        catalog.restrictReads(null);
         cluster.client.tableNames().forEach(table -> cluster.client.table(table).drop());
     }
 
@@ -1434,6 +1435,134 @@ class FollowTest {
         check();
         table.drop();
         assertThat(sourceFiles()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"required-row-filter\": {\"type\": \"eq\", \"term\": \"id\", \"value\": 1}}",
+                "{\"required-column-projections\": [{\"field-id\": 2, \"action\": \"replace-with-null\"}]}"
+            })
+    void aSourceWithReadRestrictionsIsRefused(String restrictions) {
+        create(2);
+        append(0, 2, "north");
+        catalog.restrictReads("{\"required-column-projections\": [], \"required-row-filter\": true}");
+        follow();
+        catalog.restrictReads(restrictions);
+        assertFails(ErrorCode.NOT_READY, "read-restrictions", () -> cluster.scan(name));
+        assertThatThrownBy(() -> rowsServed(Expressions.alwaysTrue())).hasMessageContaining("read-restrictions");
+        assertFails(
+                ErrorCode.INVALID,
+                "read-restrictions",
+                () -> cluster.client.follow("other", "rest", "db." + name, null));
+        catalog.restrictReads(null);
+        check();
+    }
+
+    @Test
+    void theFourthFormatIsRefusedByName() {
+        lake.buildTable(TableIdentifier.of("db", name), SCHEMA)
+                .withLocation("file://" + folder.resolve("lake/fourth"))
+                .withProperty(TableProperties.FORMAT_VERSION, "4")
+                .create();
+        assertFails(ErrorCode.INVALID, "format version 4", this::follow);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSnapshotWhoseDeletesHaveLostTheirPartitionIsRefusedByScansAndPlans(boolean followedBefore)
+            throws IOException {
+        create(2);
+        DataFile file = append(0, 2, "north");
+        upsert(file, 1);
+        long sound = current();
+        if (followedBefore) {
+            follow();
+        }
+        source.updateSpec().removeField("region").commit();
+        source.updateSchema().deleteColumn("region").commit();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {9, "c1"})))
+                .commit();
+        assertThat(source.newScan().planFiles()).allMatch(task -> task.deletes().isEmpty());
+        String cause = "Cannot tell which rows are deleted";
+        if (followedBefore) {
+            assertFails(ErrorCode.NOT_READY, cause, () -> cluster.scan(name));
+            assertThatThrownBy(() -> rowsServed(Expressions.alwaysTrue())).hasMessageContaining(cause);
+        } else {
+            assertFails(ErrorCode.INVALID, cause, this::follow);
+        }
+        source.manageSnapshots().rollbackTo(sound).commit();
+        if (!followedBefore) {
+            follow();
+        }
+        await().ignoreExceptions()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.scan(name).size() == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "rename", "nested"})
+    void anEarlierSnapshotIsNotReadByANameThatMeantAnotherColumn(String how) {
+        create(2);
+        append(0, 2, "north");
+        String column = how.equals("nested") ? "place" : "code";
+        if (how.equals("nested")) {
+            source.updateSchema()
+                    .addColumn(
+                            column,
+                            Types.StructType.of(
+                                    optional(9, "a", Types.StringType.get()),
+                                    optional(10, "b", Types.StringType.get())))
+                    .commit();
+            source.newAppend().commit();
+        }
+        long then = current();
+        follow();
+        long instant = cluster.client.table(name).info().instant();
+        switch (how) {
+            case "drop" -> source.updateSchema().deleteColumn("code").commit();
+            case "rename" -> source.updateSchema().renameColumn("code", "old").commit();
+            default -> source.updateSchema().deleteColumn("place.a").commit();
+        }
+        source.updateSchema()
+                .addColumn(
+                        how.equals("nested") ? column : null,
+                        how.equals("nested") ? "a" : column,
+                        Types.StringType.get())
+                .commit();
+        assertThat(cluster.scan(name)).hasSize(2);
+        long afterChange = cluster.client.table(name).info().instant();
+        assertFails(
+                ErrorCode.INVALID,
+                column,
+                () -> cluster.scan(name, Read.latest().atSnapshot(then)));
+        source.newAppend().commit();
+        long later = current();
+        assertThat(cluster.scan(name, Read.latest().atSnapshot(later))).hasSize(2);
+        assertThat(cluster.scan(name, Read.latest().at(afterChange))).hasSize(2);
+        for (Read earlier :
+                List.of(Read.latest().atSnapshot(then), Read.latest().at(instant))) {
+            assertFails(ErrorCode.INVALID, column, () -> cluster.scan(name, earlier));
+            assertFails(ErrorCode.INVALID, column, () -> lookUp("id", 1, earlier.columns(column)));
+            assertThat(lookUp("id", 1, earlier.columns("region"))).containsExactly(List.of("north"));
+        }
+        if (!how.equals("nested")) {
+            cluster.client
+                    .table(name)
+                    .createIndex(IndexDefinition.of("again", column))
+                    .awaitReady();
+            assertFails(
+                    ErrorCode.INVALID,
+                    column,
+                    () -> lookUp("again", "c1", Read.latest().atSnapshot(then).columns("id")));
+        }
+        source.manageSnapshots().rollbackTo(then).commit();
+        assertThat(cluster.scan(name)).hasSize(2);
+        assertFails(
+                ErrorCode.INVALID,
+                column,
+                () -> cluster.scan(name, Read.latest().atSnapshot(then)));
     }
 
     @Test

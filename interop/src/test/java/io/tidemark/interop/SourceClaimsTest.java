@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
@@ -357,6 +359,28 @@ class SourceClaimsTest {
         upgrade();
         assertThatThrownBy(() -> server.source(name).instantOf(wrong)).hasMessageContaining("expired");
         assertThat(idsAt(server.source(name).instantOf(right))).containsExactly(1);
+    }
+
+    @Test
+    void moreFilesThanTheHeapTakesAreRefusedBeforeAnyIsOpened() throws IOException {
+        heapBytes = 4 << 20;
+        create(2);
+        DataFile file = append(1);
+        follow();
+        appendListedAs(
+                1,
+                IntStream.range(0, 5_000)
+                        .mapToObj(i -> DataFiles.builder(source.spec())
+                                .copy(file)
+                                .withPath(file.location() + i)
+                                .build())
+                        .toArray(DataFile[]::new));
+        assertThatThrownBy(() -> new NewFollowers(node, server)
+                        .create("other", new SourceName("lake", "db." + name), Retention.DEFAULT, Caller.PRESENT))
+                .hasMessageContaining("more memory")
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+        assertThatThrownBy(() -> server.table("other")).hasMessageContaining("other");
     }
 
     private List<Integer> commitUnder(Fault fault, DataFile first, DeleteFile deletes) {

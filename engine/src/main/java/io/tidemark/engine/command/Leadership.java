@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.follow.Follower;
@@ -31,11 +32,12 @@ public record Leadership(
             WritesInFlight writes,
             ImportPolicy imports,
             KeptHashes hashes,
-            KeptEntries entries) {
+            KeptEntries entries,
+            FileRoom room) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
-        Follower follower = new Follower(term);
+        Follower follower = new Follower(term, room);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();
         builds.start();

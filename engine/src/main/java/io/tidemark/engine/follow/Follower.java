@@ -5,6 +5,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.Cleaned;
@@ -49,6 +50,8 @@ public final class Follower {
     private final Term term;
     private final SharedRuns<SourceHead> runs;
     private final SourceChecks checks;
+    private final ReusedNames reusedNames;
+    private final FileRoom room;
     private final AtomicBoolean started = new AtomicBoolean();
     private @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
@@ -57,7 +60,9 @@ public final class Follower {
     private volatile boolean retakeWanted;
     private volatile SourceComparison.@Nullable Findings toMend;
 
-    public Follower(Term term) {
+    public Follower(Term term, FileRoom room) {
+        this.room = room;
+        this.reusedNames = new ReusedNames(term);
         this.term = term;
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.checks = new SourceChecks(term, this::mend);
@@ -195,6 +200,9 @@ public final class Follower {
                 throw Term.ended();
             }
             report(e.getMessage());
+            if (e.code() == ErrorCode.TOO_LARGE && following().position() == null) {
+                throw e;
+            }
             throw (Mirror.liesInSource(e) ? ErrorCode.NOT_READY : ErrorCode.REFUSED).error(behind(e.getMessage()), e);
         } catch (RuntimeException bug) {
             LOG.error("Following {} failed", following().source(), bug);
@@ -249,13 +257,14 @@ public final class Follower {
     }
 
     private void reach(SourceHead head) {
+        reusedNames.expect(head);
         if (!head.schema().equals(term.state().schema())) {
             retyped |= Retyping.between(term.state().schema(), head.schema());
             term.record(new SchemaFollowed(head.schema()));
         }
         new NestedIncludes(term).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term);
+            mirror = new Mirror(term, room);
         }
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);
@@ -270,6 +279,7 @@ public final class Follower {
             mirror.mend(head, census.entries(head), findings.replaced());
             toMend = null;
         }
+        reusedNames.settle(head);
         if (retyped) {
             mirror.expireEarlierSnapshots();
             retyped = false;

@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -12,6 +13,7 @@ import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -40,12 +42,16 @@ final class Mirror {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MOST_STEPS = 64;
     private static final double ENTRIES_PER_TASK = 20_000;
+    /** This many entries of delete files take the heap of one data file. */
+    private static final int DELETES_PER_FILE = 4;
+
     private static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
     private final Term term;
+    private final FileRoom room;
     private final Workers workers;
     private final IndexedDeletes indexedDeletes;
     private final PassingOver passing;
@@ -53,13 +59,17 @@ final class Mirror {
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
 
+    /** It has passed over a snapshot, and not followed one by its changes since. The oldest is then likely to expire too. */
+    private boolean outrun;
+
     private String layoutOfFooters = "";
     private @Nullable LiveFiles live;
 
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
-    Mirror(Term term) {
+    Mirror(Term term, FileRoom room) {
+        this.room = room;
         this.term = term;
         this.workers = new Workers(term);
         this.indexedDeletes = new IndexedDeletes(term);
@@ -80,6 +90,7 @@ final class Mirror {
             head.find(position.id()).ifPresent(again -> pending.addFirst(new Turn(again, sinceMillis, false)));
             resume(head, pending);
         }
+        outrun &= !pending.isEmpty();
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
@@ -92,6 +103,7 @@ final class Mirror {
                 }
                 followed = 0;
             }
+            outrun &= followed == 0;
             pending.subList(0, followed).clear();
             if (followed == 0) {
                 mostSteps = Math.ceilDiv(steps.size(), 2);
@@ -158,6 +170,10 @@ final class Mirror {
 
     /** Compares the table with the first of these snapshots that can be read, and takes it and those before off the list. */
     private void resume(SourceHead head, List<Turn> pending) {
+        if (outrun && pending.size() > 1) {
+            pending.subList(0, pending.size() - 1).clear();
+            pending.set(0, pending.getFirst().withGap());
+        }
         while (pending.size() > 1) {
             Turn turn = pending.removeFirst();
             Optional<TidemarkException> failure =
@@ -169,6 +185,7 @@ final class Mirror {
                     "Table {} passes over snapshots of its source. {}",
                     term.state().name(),
                     failure.get().getMessage());
+            outrun = true;
             // Its descendants are likely to fail too, and each try reads the whole list of files.
             long passed = turn.snapshot().id();
             while (pending.size() > 1 && pending.getFirst().snapshot().parentId() == passed) {
@@ -204,18 +221,53 @@ final class Mirror {
     }
 
     private void reconcile(SourceHead head, Turn turn) {
-        reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), List.of());
+        List<SourceFile> entries = entriesOf(turn.snapshot(), layoutOf(head));
+        room.during(
+                entries.stream().filter(SourceFile::holdsRows).count()
+                        - term.state().files().live().files(),
+                () -> {
+                    reconcile(head, turn, entries, List.of());
+                    return true;
+                });
     }
 
+    /** A few tasks at a time, so that a list which the heap cannot take is refused before it is all here. */
     private List<SourceFile> entriesOf(SourceSnapshot snapshot, String layout) {
+        long most = mostFiles();
+        int mostEntries =
+                Follower.isAtLevel4(term.state()) ? Math.clamp(most * DELETES_PER_FILE + 1, 1, Integer.MAX_VALUE) : 0;
         List<SourcePart> parts =
                 workers.run(new ListParts(layout, snapshot.listing()), true).list();
         List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
-                .map(group -> new ReadParts(layout, group, 0))
+                .map(group -> new ReadParts(layout, group, mostEntries))
                 .toList();
-        return workers.runAll(tasks, tasks.size() == 1).stream()
-                .flatMap(entries -> entries.list().stream())
-                .toList();
+        List<SourceFile> entries = new ArrayList<>();
+        long weight = 0;
+        for (List<ReadParts> some :
+                Groups.ofSize(tasks, Math.clamp(most / (long) ENTRIES_PER_TASK, 1, tasks.size() + 1))) {
+            for (ReadParts.Entries read : workers.runAll(some, tasks.size() == 1)) {
+                entries.addAll(read.list());
+                weight += read.list().stream()
+                        .mapToLong(file -> file.holdsRows() ? DELETES_PER_FILE : 1)
+                        .sum();
+            }
+            if (weight > most * DELETES_PER_FILE) {
+                throw ErrorCode.TOO_LARGE.error("Cannot follow a snapshot of over " + most
+                        + " files: they would not fit the smallest server's heap beside the open tables."
+                        + " Give every server more memory, about 6 KiB for each file, or compact the source.");
+            }
+        }
+        return entries;
+    }
+
+    /** A followed file takes more heap than an imported one. A start that a sequencer did not survive may have been too much. */
+    private long mostFiles() {
+        boolean secondTry = position() == null
+                && term.state().leader().lastTakeover() instanceof Leader.Takeover last
+                && !last.handedOver();
+        long held = term.state().files().live().files();
+        // Some room is always left for the delete files of a table that is already here.
+        return held + Math.max(QUICK_FOOTERS + held / 4, room.mostFiles() * (secondTry ? 2 : 3) / 4);
     }
 
     /** By comparing all of a snapshot's files with the table's. It needs nothing of any earlier snapshot. */

@@ -4,6 +4,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A source's metadata, as one look at its catalog found it. */
 public interface SourceHead {
@@ -39,6 +40,19 @@ public interface SourceHead {
     /** Whether files get their values by the same rules as when that snapshot was followed. */
     default boolean bindsAsAt(SourceSnapshot followed) {
         return true;
+    }
+
+    /**
+     * The present columns whose name, or that of a field in them, meant another one when this snapshot was made. Empty if the
+     * source cannot tell.
+     */
+    default Optional<Set<String>> namesReusedSince(long snapshotId) {
+        return Optional.of(Set.of());
+    }
+
+    /** Likewise, for any schema that the source remembers. */
+    default Set<String> namesEverReused() {
+        return Set.of();
     }
 
     /** Counts the commits to all branches. It is 0 where the source does not. */

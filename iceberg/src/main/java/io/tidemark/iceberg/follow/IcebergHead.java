@@ -12,8 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's metadata file in the engine's terms. A snapshot's listing also says where the table lay and by which rules
@@ -85,6 +90,49 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
     @Override
     public long sequenceOf(SourceSnapshot snapshot) {
         return listingOf(snapshot).path("sequence-number").asLong();
+    }
+
+    @Override
+    public Optional<Set<String>> namesReusedSince(long snapshotId) {
+        return snapshotId == SourceSnapshot.NO_ID
+                ? Optional.of(Set.of())
+                : Optional.ofNullable(metadata.snapshot(snapshotId))
+                        .map(org.apache.iceberg.Snapshot::schemaId)
+                        .map(metadata.schemasById()::get)
+                        .map(this::namesReusedSince);
+    }
+
+    @Override
+    public Set<String> namesEverReused() {
+        return metadata.schemas().stream()
+                .flatMap(then -> namesReusedSince(then).stream())
+                .collect(Collectors.toSet());
+    }
+
+    private Set<String> namesReusedSince(org.apache.iceberg.Schema then) {
+        return then.schemaId() == metadata.currentSchemaId()
+                ? Set.of()
+                : metadata.schema().columns().stream()
+                        .filter(column -> meantAnother(column, then.asStruct().field(column.name()), then))
+                        .map(NestedField::name)
+                        .collect(Collectors.toSet());
+    }
+
+    private static boolean meantAnother(
+            NestedField now, @Nullable NestedField namesake, org.apache.iceberg.Schema then) {
+        if (namesake != null && namesake.fieldId() != now.fieldId()) {
+            return true;
+        }
+        return now.type().isNestedType()
+                && then.findType(now.fieldId()) instanceof Type.NestedType before
+                && now.type().asNestedType().fields().stream()
+                        .anyMatch(field -> meantAnother(
+                                field,
+                                before.fields().stream()
+                                        .filter(old -> old.name().equals(field.name()))
+                                        .findFirst()
+                                        .orElse(null),
+                                then));
     }
 
     private static JsonNode listingOf(SourceSnapshot snapshot) {

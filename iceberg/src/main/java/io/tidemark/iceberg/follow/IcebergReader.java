@@ -51,7 +51,9 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
 
     @Override
     public List<SourcePart> parts(String listing) {
-        return manifests.of(listing);
+        List<SourcePart> parts = manifests.of(listing);
+        new ErasedPartitions(manifests, scheduler, cache).refuse(parts);
+        return parts;
     }
 
     @Override
@@ -63,6 +65,9 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
 
     @Override
     public Census census(String listing, int share, int shares) {
+        if (!manifests.layout().dropped().isEmpty()) {
+            new ErasedPartitions(manifests, scheduler, cache).refuse(manifests.of(listing));
+        }
         return listing.isEmpty()
                 ? new Census(List.of(), List.of(), _ -> List.of())
                 : Json.read(

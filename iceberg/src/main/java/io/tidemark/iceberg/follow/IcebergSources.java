@@ -34,6 +34,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -44,6 +45,7 @@ import org.apache.iceberg.exceptions.ServiceUnavailableException;
 
 /** A node's catalogs. Concurrent looks at one table share a request. */
 public final class IcebergSources implements Sources, AutoCloseable {
+    private static final int NEWEST_FORMAT_VERSION = 3;
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
 
@@ -132,6 +134,15 @@ public final class IcebergSources implements Sources, AutoCloseable {
         };
     }
 
+    /** Throws {@code invalid} for a snapshot whose rows a follower could not tell either. */
+    public void requireSound(TableMetadata metadata, long snapshotId, ReadCache cache) {
+        if (SourceLayout.droppedPartitionSources(metadata).findAny().isPresent()) {
+            Manifests manifests = new Manifests(SourceLayout.of(metadata), io);
+            new ErasedPartitions(manifests, scheduler, cache)
+                    .refuse(manifests.cached(SnapshotParser.toJson(metadata.snapshot(snapshotId), false), cache));
+        }
+    }
+
     public StoreFileIO io() {
         return io;
     }
@@ -161,6 +172,16 @@ public final class IcebergSources implements Sources, AutoCloseable {
                 == now;
     }
 
+    /** The library would read the parts of the draft that it knows, and pass over the rest. */
+    private static TableMetadata requireKnownVersion(SourceName name, TableMetadata metadata) {
+        if (metadata.formatVersion() > NEWEST_FORMAT_VERSION) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot follow " + name + ": it has Iceberg's format version " + metadata.formatVersion()
+                            + ", and only versions 1 to " + NEWEST_FORMAT_VERSION + " can be followed");
+        }
+        return metadata;
+    }
+
     private TableMetadata load(SourceCatalog catalog, SourceName name) {
         CompletableFuture<TableMetadata> loading = scheduler.fork(() -> {
             try {
@@ -174,7 +195,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
             if (!scheduler.awaitDone(loading, LONGEST_LOOK)) {
                 throw new IllegalStateException("no answer in " + LONGEST_LOOK.toSeconds() + " s");
             }
-            return scheduler.await(loading);
+            return requireKnownVersion(name, scheduler.await(loading));
         } catch (NoSuchTableException | NoSuchNamespaceException e) {
             throw ErrorCode.NOT_FOUND.error("Catalog '" + name.catalog() + "' has no table " + name.table(), e);
         } catch (RuntimeException e) {

@@ -47,11 +47,11 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
     private static final int ENTRIES_KEPT = 256;
 
     private static final int STATUS_ADDED = 1;
-    private static final org.apache.iceberg.Schema STATUS = new org.apache.iceberg.Schema(
+    static final org.apache.iceberg.Schema STATUS = new org.apache.iceberg.Schema(
             NestedField.required(0, "status", Types.IntegerType.get()),
             NestedField.optional(1, "snapshot_id", Types.LongType.get()));
 
-    private record ContentsKey(Manifests.Key origin, boolean spelled) implements CacheKey {}
+    private record ContentsKey(Manifests.Key origin, long layout) implements CacheKey {}
 
     /**
      * @param hashes of all its live entries, in their order
@@ -64,6 +64,7 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
         List<List<SourcePart>> lists =
                 scheduler.map(List.of(from.listing(), to.listing()), 2, listing -> manifests.cached(listing, cache));
         List<SourcePart> after = lists.getLast();
+        new ErasedPartitions(manifests, scheduler, cache).refuse(after);
         List<SourcePart> come = Difference.minus(after, lists.getFirst(), Manifests.Key::of);
         List<SourcePart> gone = Difference.minus(lists.getFirst(), after, Manifests.Key::of);
         List<SourcePart> changed = Stream.concat(come.stream(), gone.stream()).toList();
@@ -150,7 +151,7 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
                 PARALLEL_READS,
                 manifest -> cache.get(
                         new ContentsKey(
-                                Manifests.Key.of(manifest), manifests.layout().spelled()),
+                                Manifests.Key.of(manifest), manifests.layout().hash()),
                         () -> read(manifest),
                         contents -> (long) contents.hashes.length * Long.BYTES
                                 + (contents.first.size() + 1L) * Manifests.BYTES_IN_HEAP));

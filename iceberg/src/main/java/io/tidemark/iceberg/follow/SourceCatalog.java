@@ -147,6 +147,7 @@ final class SourceCatalog implements AutoCloseable {
                 config -> HTTPClient.builder(config)
                         .uri(config.get(CatalogProperties.URI))
                         .withHeaders(RESTUtil.configHeaders(config))
+                        .withObjectMapper(ReadRestrictions.MAPPER)
                         .build(),
                 (_, _) -> io);
         Client made = new Client(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog);

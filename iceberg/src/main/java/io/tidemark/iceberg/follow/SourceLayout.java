@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
@@ -33,13 +34,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param everyColumn those of all its schemas, named by their ids. Old partitions and deletes may use dropped ones.
  * @param mapping for files with no field ids
+ * @param dropped the ids of the columns that some spec uses and the table no longer has
  * @param spelled see {@link IcebergHead#layout}
+ * @param hash of all this, for the keys of caches
  */
 record SourceLayout(
         org.apache.iceberg.Schema everyColumn,
         Map<Integer, PartitionSpec> specs,
         @Nullable MappedFields mapping,
-        boolean spelled) {
+        Set<Integer> dropped,
+        boolean spelled,
+        long hash) {
     /** Changes with all that gives a file other values, or another partition, while its manifest stays the same. */
     static String rules(TableMetadata metadata) {
         List<Integer> forgotten = partitionSources(metadata)
@@ -47,6 +52,10 @@ record SourceLayout(
                 .toList();
         String rules = forgotten + metadata.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "");
         return UUID.nameUUIDFromBytes(rules.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+
+    static Stream<Integer> droppedPartitionSources(TableMetadata metadata) {
+        return partitionSources(metadata).filter(id -> metadata.schema().findField(id) == null);
     }
 
     private static Stream<Integer> partitionSources(TableMetadata metadata) {
@@ -86,6 +95,7 @@ record SourceLayout(
                 .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
                 .put("spelled", spelled)
                 .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
+        droppedPartitionSources(metadata).forEach(layout.putArray("dropped")::add);
         ArrayNode specs = layout.putArray("specs");
         metadata.specs().forEach(spec -> specs.add(PartitionSpecParser.toJson(spec)));
         return layout.toString();
@@ -106,7 +116,9 @@ record SourceLayout(
                             ? NameMappingParser.fromJson(layout.path("mapping").asText())
                                     .asMappedFields()
                             : null,
-                    layout.path("spelled").asBoolean());
+                    layout.path("dropped").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
+                    layout.path("spelled").asBoolean(),
+                    KeyHash.of(described.getBytes(StandardCharsets.UTF_8)));
         });
     }
 

@@ -293,6 +293,7 @@ public final class FollowedTable {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
         requireSnapshot(metadata, snapshotId);
         try {
+            sources.requireSound(metadata, snapshotId, planning.context().cache());
             return tasks(request, snapshotId, planning, inShare);
         } catch (MissingObjectException missing) {
             // The source may have expired the snapshot, and deleted its manifests, since the look.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Iceberg's own REST handlers on a loopback port, in front of a catalog in SQLite. It has one namespace, {@code db}. */
 public final class RestCatalogServer implements AutoCloseable {
@@ -55,6 +57,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
+    private volatile @Nullable String restrictions;
     private volatile boolean awayForFullLoads;
 
     /** The catalog's own files go into the folder, and the tables' data and manifests into the warehouse. */
@@ -108,6 +111,11 @@ public final class RestCatalogServer implements AutoCloseable {
     /** Followers then get a table only with the snapshots that its branches and tags name. */
     public void setAwayForFullLoads(boolean away) {
         awayForFullLoads = away;
+    }
+
+    /** @param json the {@code read-restrictions} of every table, or null for none */
+    public void restrictReads(@Nullable String json) {
+        restrictions = json;
     }
 
     public void forbidToFollowers(String table) {
@@ -171,7 +179,12 @@ public final class RestCatalogServer implements AutoCloseable {
                     CatalogHandlers.updateTable(
                             catalog, id, JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class));
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
-                default -> CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
+                default -> {
+                    Object reply = CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
+                    yield restrictions instanceof String some
+                            ? JSON.<ObjectNode>valueToTree(reply).set("read-restrictions", JSON.readTree(some))
+                            : reply;
+                }
             };
         }
         return switch (exchange.getRequestMethod() + " " + path) {

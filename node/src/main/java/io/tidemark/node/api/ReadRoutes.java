@@ -62,7 +62,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format(), options);
         Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
         try (Answer answer = read(target, options, maxLag, reader -> reader.scan(options))) {
-            nameSnapshot(exchange, target, answer.instant());
+            nameSnapshot(exchange, target.snapshotRead(answer.instant(), options.columns(), null));
             reply.send(answer, false, false);
         }
     }
@@ -119,7 +119,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                     .put("instant", count.instant())
                     .put("count", count.count())
                     .putPOJO("stats", count.stats());
-            nameSnapshot(exchange, target, count.instant());
+            nameSnapshot(exchange, target.snapshotRead(count.instant(), List.of(), Paths.index(exchange)));
             exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
@@ -127,7 +127,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         Supplier<Answer> lookup =
                 () -> read(target, options, maxLag, reader -> reader.lookup(Paths.index(exchange), condition, options));
         try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
-            nameSnapshot(exchange, target, answer.instant());
+            nameSnapshot(exchange, target.snapshotRead(answer.instant(), options.columns(), Paths.index(exchange)));
             reply.send(answer, true, explain);
         }
     }
@@ -166,8 +166,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         return found;
     }
 
-    private static void nameSnapshot(Exchange exchange, ReadTarget target, long instant) {
-        target.snapshotAt(instant).ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
+    private static void nameSnapshot(Exchange exchange, Optional<Long> snapshot) {
+        snapshot.ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
     }
 
     private static Duration maxLag(Optional<Long> millis) {
@@ -220,6 +220,9 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             Optional<Long> snapshot,
             Optional<String> time,
             Optional<String> after) {
+        if (snapshot.isPresent() || time.isPresent()) {
+            target.noteSnapshotNamed();
+        }
         if (snapshot.isPresent()) {
             if (at.isPresent() || time.isPresent()) {
                 throw ErrorCode.INVALID.error("Invalid request: give only one of at, at_time and snapshot_id");

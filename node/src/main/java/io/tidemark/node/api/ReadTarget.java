@@ -1,9 +1,11 @@
 package io.tidemark.node.api;
 
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ final class ReadTarget {
     private final Server server;
     private final String name;
     private @Nullable TableState chosen;
+    private boolean snapshotNamed;
+    private boolean latest;
 
     ReadTarget(Server server, String name) {
         this.server = server;
@@ -35,13 +39,28 @@ final class ReadTarget {
         return CurrentTable.call(server, name, () -> ask(server.reader(name), maxLag, question));
     }
 
-    /** The source's snapshot at an instant that has just been read. */
-    Optional<Long> snapshotAt(long instant) {
-        return server.source(table()).snapshotAt(instant);
+    /** The request names a snapshot or a time, so it means the columns of then. */
+    void noteSnapshotNamed() {
+        snapshotNamed = true;
+    }
+
+    /**
+     * The source's snapshot at an instant that has just been read, or an error if it had other columns of these names.
+     *
+     * @param columns null for all
+     * @param index null for a scan
+     */
+    Optional<Long> snapshotRead(long instant, @Nullable List<String> columns, @Nullable String index) {
+        SourceView source = server.source(table());
+        if (!latest) {
+            source.requireSameColumns(instant, snapshotNamed, columns, index);
+        }
+        return source.snapshotAt(instant);
     }
 
     private <T> T ask(TableReader reader, @Nullable Duration maxLag, Function<TableReader, T> question) {
         TableState table = reader.source().known();
+        latest = maxLag != null;
         if (maxLag != null) {
             server.source(table).catchUpWithin(maxLag);
         }

@@ -74,6 +74,10 @@ public record Following(
         return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, names);
     }
 
+    public @Nullable Reuse reuseOf(Column column) {
+        return reuses().get(column.name()) instanceof Reuse reuse && reuse.columnId == column.id() ? reuse : null;
+    }
+
     public Map<String, Reuse> reuses() {
         return Objects.requireNonNullElse(reusedNames, Map.of());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -27,6 +28,7 @@ record Host(
         Candidacy candidacy,
         Placement placement,
         LiveNameSync liveNames,
+        FileRoom fileRoom,
         LogMemory memory) {
     WakeSchedule wakeSchedule() {
         return new WakeSchedule(node.store());

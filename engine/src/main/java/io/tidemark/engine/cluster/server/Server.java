@@ -64,6 +64,7 @@ public final class Server implements AutoCloseable {
 
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
+        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::knownTables);
         this.host = new Host(
                 node,
                 url,
@@ -76,11 +77,12 @@ public final class Server implements AutoCloseable {
                 new Candidacy(),
                 new Placement(url, membership),
                 new LiveNameSync(node),
+                fileRoom,
                 memory);
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.maker = new TableMaker(host, tables);
-        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::knownTables);
+
         this.creations = new RepeatedCreations(host, tables);
         this.forerunners = new ForerunnerRequests(node);
         this.dropsByName = new DropsByName(host, tables);

@@ -10,6 +10,7 @@ import io.tidemark.engine.follow.TakeCensus;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.engine.verify.Verification;
+import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
@@ -17,6 +18,7 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -126,6 +128,39 @@ public final class SourceView {
         return Optional.ofNullable(state.snapshots().floorEntry(instant))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
+    }
+
+    /**
+     * Throws {@code invalid} if a read that has begun would give today's column where its snapshot had another of that name.
+     *
+     * @param bySnapshot it named a snapshot or a time, and not an instant
+     * @param columns null for all
+     * @param index null for a scan
+     */
+    public void requireSameColumns(
+            long instant, boolean bySnapshot, @Nullable List<String> columns, @Nullable String index) {
+        TableState state = table.known();
+        if (!(state.following() instanceof Following following)
+                || following.reuses().isEmpty()) {
+            return;
+        }
+        List<Column> searched =
+                index == null ? List.of() : state.index(index).spec().terms().sources();
+        long snapshot = Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L);
+        for (Column column : state.schema().columns()) {
+            boolean used = columns == null
+                    || columns.stream()
+                            .anyMatch(name -> name.equals(column.name()) || name.startsWith(column.name() + "."))
+                    || searched.stream().anyMatch(source -> source.id() == column.id());
+            if (used
+                    && following.reuseOf(column) instanceof Following.Reuse reuse
+                    && snapshot <= reuse.lastSnapshot()
+                    && (bySnapshot || instant < reuse.noticedAt())) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot read the column '" + column.name()
+                                + "' at that snapshot: its name, or that of a field in it, meant another one then. Name only other columns, or read the snapshot through /iceberg.");
+            }
+        }
     }
 
     /** Empty while the sequencer does not answer. */

@@ -230,7 +230,8 @@ final class TakeoverPolicy {
                 host.writes(),
                 host.imports(),
                 host.hashes(),
-                host.entries());
+                host.entries(),
+                host.fileRoom());
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();

@@ -1,0 +1,120 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.NamesReused;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Following.Reuse;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes the names that meant another column in some retained snapshot. Every snapshot is read with today's columns, so a read of
+ * that one by such a name must fail.
+ */
+final class ReusedNames {
+    /** Until the table has caught up, and the instant is known. */
+    private static final long ANY = Long.MAX_VALUE;
+
+    private final Term term;
+    private @Nullable Schema notedSchema;
+    private long notedThrough;
+
+    ReusedNames(Term term) {
+        this.term = term;
+    }
+
+    /** Before the table takes the head's columns and snapshots, so that no read gets between them and the note. */
+    void expect(SourceHead head) {
+        TableState state = term.state();
+        Following following = Objects.requireNonNull(state.following());
+        if (!Follower.isAtLevel4(state) || !(following.position() instanceof SourceSnapshot position)) {
+            return;
+        }
+        Map<String, Reuse> names = stillNamed(following, head.schema());
+        if (!head.schema().equals(state.schema())) {
+            head.namesEverReused().forEach(name -> names.putIfAbsent(name, new Reuse(idOf(name, head), ANY, ANY)));
+        }
+        if (position.id() != head.current().id() && !head.namesEverReused().isEmpty()) {
+            new Lineage(head, position, state.snapshots().lastEntry().getValue().timeMillis())
+                    .pending().stream()
+                            .flatMap(turn -> head
+                                    .namesReusedSince(turn.snapshot().id())
+                                    .stream()
+                                    .flatMap(Set::stream))
+                            .forEach(name -> names.merge(
+                                    name,
+                                    new Reuse(idOf(name, head), ANY, ANY),
+                                    (old, _) -> new Reuse(old.columnId(), old.noticedAt(), ANY)));
+        }
+        // Until the new columns are recorded, the notes on the old ones are needed too.
+        following.reuses().forEach(names::putIfAbsent);
+        record(names);
+    }
+
+    /** For a table that has reached the head. */
+    void settle(SourceHead head) {
+        TableState state = term.state();
+        if (!Follower.isAtLevel4(state)) {
+            return;
+        }
+        Map<String, Reuse> before = stillNamed(Objects.requireNonNull(state.following()), head.schema());
+        Map<String, Reuse> names = new TreeMap<>(before);
+        names.values()
+                .removeIf(reuse -> reuse.lastSnapshot() == ANY
+                        || reuse.lastSnapshot() < state.snapshots().firstKey());
+        long from = head.schema().equals(notedSchema) && names.size() == before.size() ? notedThrough : -1;
+        if (from < state.snapshots().lastKey() && !head.namesEverReused().isEmpty()) {
+            // A snapshot that the source has expired may have had any of its schemas, unless that was looked at in
+            // time.
+            Set<String> unproven = new TreeSet<>(from < 0 ? head.namesEverReused() : Set.of());
+            unproven.removeAll(names.keySet());
+            for (Snapshot snapshot : state.snapshots().tailMap(from, false).values()) {
+                for (String name : head.namesReusedSince(snapshot.id()).orElse(unproven)) {
+                    long noticedAt = before.get(name) instanceof Reuse old
+                            ? Math.min(old.noticedAt(), state.instant())
+                            : state.instant();
+                    names.merge(
+                            name,
+                            new Reuse(idOf(name, head), noticedAt, snapshot.instant()),
+                            BinaryOperator.maxBy(Comparator.comparingLong(Reuse::lastSnapshot)));
+                }
+            }
+        }
+        record(names);
+        notedSchema = head.schema();
+        notedThrough = state.snapshots().lastKey();
+    }
+
+    private void record(Map<String, Reuse> names) {
+        if (!names.equals(Objects.requireNonNull(term.state().following()).reuses())) {
+            term.record(new NamesReused(names));
+        }
+    }
+
+    private static Map<String, Reuse> stillNamed(Following following, Schema schema) {
+        Map<String, Reuse> names = new TreeMap<>();
+        schema.columns().stream()
+                .filter(column -> following.reuseOf(column) != null)
+                .forEach(column -> names.put(column.name(), following.reuses().get(column.name())));
+        return names;
+    }
+
+    private static int idOf(String name, SourceHead head) {
+        return head.schema().columns().stream()
+                .filter(column -> column.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+}
