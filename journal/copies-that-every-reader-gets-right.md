@@ -16,6 +16,9 @@ That copy was also the largest cost of an append. Counted from the code, a file 
 **What we chose.** The footer decides where it can (`MisleadingValues`). Bounds of UUIDs always lead to a new file, and so does every quirk for which readers used to be refused the file. A chunk of floating-point numbers is read only if its bounds or its
 dictionary could mislead, and the file is written anew only if the value is there. Any other file is copied by S3 itself, on condition of its ETag, with one request and no bytes through the server. A folder, a file over 600 MiB and a file in another store still pass through it.
 
+**A wrong guess.** We took our own files for right, since a trial with three rows had been. With a hundred rows real Spark still found no -0.0 for `d = 0`: from 16 values on our writer uses a dictionary too.
+It now writes the page of a -0.0 and the rest of that chunk plain, which turns the dictionary filter off.
+
 **Cost.** This raises the budget of an Iceberg append for a table with such columns: a second read of the footer, and the chunks in doubt. In the customer's rows of 4 KB that is at most 0.2% for each such column.
 A table with a `uuid` column pays for decoding and encoding every append. None of this was timed.
 

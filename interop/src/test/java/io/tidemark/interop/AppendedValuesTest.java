@@ -2,9 +2,11 @@ package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -14,8 +16,13 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -64,6 +71,31 @@ class AppendedValuesTest extends WithJavaCatalog {
                 assertThat(Files.mismatch(original, copy) < 0).isEqualTo(Double.compare(zero, 0.0) == 0);
             }
             assertThat(cluster.scan(name)).hasSize(9).contains(List.of(String.valueOf(zero)));
+        }
+    }
+
+    @Test
+    void theDictionaryOfOurOwnFileDoesNotRuleOutZeroForANegativeOne() throws IOException {
+        var own = cluster.client.createTable(
+                "own",
+                List.of(new ColumnDefinition("f", "float", false), new ColumnDefinition("d", "double", false)),
+                List.of(),
+                null);
+        own.writer()
+                .write("zeros", Collections.nCopies(100, new Object[] {-0.0f, -0.0}))
+                .instantOrThrow();
+        Table table = catalog.loadTable(identifier("own"));
+        try (var tasks = table.newScan().planFiles()) {
+            InputFile file =
+                    table.io().newInputFile(tasks.iterator().next().file().location());
+            // As engines do, it filters only row groups here.
+            try (CloseableIterable<Record> rows = Parquet.read(file)
+                    .project(table.schema())
+                    .createReaderFunc(stored -> GenericParquetReaders.buildReader(table.schema(), stored))
+                    .filter(Expressions.and(Expressions.equal("f", 0.0f), Expressions.equal("d", 0.0)))
+                    .build()) {
+                assertThat(rows).hasSize(100);
+            }
         }
     }
 

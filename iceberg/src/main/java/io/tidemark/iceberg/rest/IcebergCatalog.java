@@ -192,7 +192,7 @@ public final class IcebergCatalog {
                 default -> route(method, path, call);
             };
         } catch (Challenges.Unconfirmed e) {
-            return Reply.repeatWith(e.cookie(), e.getMessage(), headers);
+            return Reply.repeatWith(e.cookie(), String.valueOf(e.getMessage()), headers);
         } catch (TidemarkException e) {
             return Reply.error(e);
         }

@@ -59,6 +59,12 @@ final class LeafWriter {
         addEntry(repetition, leaf.maxDefinition());
         plain.putNumber(bits, width);
         valueCount++;
+        // Iceberg Java skips a chunk whose dictionary lacks 0.0, though engines take -0.0 for that. One plain page
+        // stops it.
+        if (bits == (width == Float.BYTES ? Integer.MIN_VALUE : Long.MIN_VALUE)
+                && (leaf.physical() == Physical.FLOAT || leaf.physical() == Physical.DOUBLE)) {
+            triesDictionary = false;
+        }
     }
 
     void writeBytes(byte[] value, int repetition) {
