@@ -1,9 +1,13 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.core.Since;
+import io.tidemark.format.key.KeyDigest;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +20,11 @@ public final class CommitCopies {
     /** The reply to a copy that was not let in. No commit has this instant. */
     public static final long TURNED_AWAY = 0;
 
-    /** Bounds the memory. Ids that share a bucket cost each other only a second attempt. */
-    private static final int BUCKETS = 1 << 14;
+    /** Bounds the memory. Once rejections have been forgotten, any copy from before them costs a second attempt. */
+    private static final int MOST_REJECTIONS = 1 << 14;
+
+    /** A retry may bring new parts, but one that names files is no retry of one that names none. */
+    private record Request(KeyDigest id, boolean namesFiles) {}
 
     /** A copy's client was still waiting after the term of this epoch had begun and had rejected so many copies. */
     @Since(FEATURE_LEVEL)
@@ -25,8 +32,9 @@ public final class CommitCopies {
 
     private final long epoch;
     private final Map<String, Integer> byRequest = new HashMap<>();
-    private final Map<Integer, Long> lastRejections = new HashMap<>();
+    private final SequencedMap<Request, Long> lastRejections = new LinkedHashMap<>();
     private long rejections;
+    private long lastForgotten;
 
     CommitCopies(long epoch) {
         this.epoch = epoch;
@@ -37,14 +45,16 @@ public final class CommitCopies {
      *
      * @param awaited null if the sender makes no claim
      */
-    public synchronized Optional<Copy> enter(String requestId, @Nullable Awaited awaited) {
+    public synchronized Optional<Copy> enter(String requestId, boolean namesFiles, @Nullable Awaited awaited) {
+        byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
+        Request request = new Request(KeyDigest.of(id, 0, id.length), namesFiles);
         if (awaited != null
                 && (awaited.epoch != epoch
-                        || awaited.rejections < lastRejections.getOrDefault(bucketOf(requestId), 0L))) {
+                        || awaited.rejections < lastRejections.getOrDefault(request, lastForgotten))) {
             return Optional.empty();
         }
         byRequest.merge(requestId, 1, Integer::sum);
-        return Optional.of(new Copy(requestId));
+        return Optional.of(new Copy(requestId, request));
     }
 
     /** Another term's count would say nothing of this one's rejections. */
@@ -52,22 +62,23 @@ public final class CommitCopies {
         return askedEpoch == epoch ? rejections : 0;
     }
 
-    private static int bucketOf(String requestId) {
-        return Math.floorMod(requestId.hashCode(), BUCKETS);
-    }
-
-    private synchronized boolean leave(String requestId, boolean rejected) {
+    private synchronized boolean leave(String requestId, Request request, boolean rejected) {
         if (rejected) {
-            lastRejections.put(bucketOf(requestId), ++rejections);
+            lastRejections.putLast(request, ++rejections);
+            if (lastRejections.size() > MOST_REJECTIONS) {
+                lastForgotten = lastRejections.pollFirstEntry().getValue();
+            }
         }
         return byRequest.computeIfPresent(requestId, (_, copies) -> copies == 1 ? null : copies - 1) == null;
     }
 
     public final class Copy implements AutoCloseable {
         private final String requestId;
+        private final Request request;
         private boolean left;
 
-        private Copy(String requestId) {
+        private Copy(String requestId, Request request) {
+            this.request = request;
             this.requestId = requestId;
         }
 
@@ -78,7 +89,7 @@ public final class CommitCopies {
          */
         public boolean leave(boolean rejected) {
             left = true;
-            return CommitCopies.this.leave(requestId, rejected);
+            return CommitCopies.this.leave(requestId, request, rejected);
         }
 
         @Override

@@ -101,7 +101,8 @@ public record Commit(
         if (first.isPresent()) {
             return first.getAsLong();
         }
-        Optional<CommitCopies.Copy> admitted = leader.commitCopies().enter(requestId, awaited);
+        Optional<CommitCopies.Copy> admitted =
+                leader.commitCopies().enter(requestId, !files.isEmpty() || catalog != null, awaited);
         if (admitted.isEmpty()) {
             return CommitCopies.TURNED_AWAY;
         }

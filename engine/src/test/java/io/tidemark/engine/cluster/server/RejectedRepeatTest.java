@@ -101,6 +101,32 @@ class RejectedRepeatTest {
         assertThat(filesInTable()).containsOnlyOnce(FILE);
     }
 
+    @Test
+    void aClientThatHalfClosesCommitsPartsAfterOtherRequestsWereRejected() {
+        Caller halfClosed = new Caller() {
+            @Override
+            public boolean waiting() {
+                return false;
+            }
+
+            @Override
+            public boolean mayHalfClose() {
+                return true;
+            }
+        };
+        assertRejected(sequencer);
+        // "Aa" and "BB" have one hash code.
+        assertThatThrownBy(() -> sequencer.execute("t", new Commit("Aa", List.of("no part"), List.of(), false)))
+                .hasMessageContaining("Invalid");
+        for (String id : List.of("job", "BB")) {
+            assertThat(sequencer.execute("t", new Commit(id, List.of(part(sequencer)), List.of(), false), halfClosed))
+                    .isPositive();
+        }
+        assertThatThrownBy(() -> sequencer.execute(
+                        "t", new Commit("Aa", List.of(part(sequencer)), List.of(), false), halfClosed))
+                .hasMessageContaining("closed the connection");
+    }
+
     private byte[] sendAndGiveUp() {
         delaying = true;
         assertThatThrownBy(() -> follower.execute(follower.table("t"), COMMIT, () -> delayed.get() == null))
@@ -128,12 +154,16 @@ class RejectedRepeatTest {
     }
 
     private void write(Server server) {
-        String part = new PartWriter(store, scheduler)
+        String part = part(server);
+        server.execute("t", new Commit(part, List.of(part), List.of(), false));
+    }
+
+    private String part(Server server) {
+        return new PartWriter(store, scheduler)
                 .write(
                         server.table("t").spec(),
                         PartKind.ROWS,
                         List.<Object[]>of(new Object[] {1L}).iterator());
-        server.execute("t", new Commit(part, List.of(part), List.of(), false));
     }
 
     private Server startServer(String url) {
