@@ -4,12 +4,15 @@ import io.tidemark.store.OldVersion;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
@@ -30,6 +33,40 @@ record S3Versions(S3Client client, S3Address root) {
 
     /** While versioning is suspended, a new object takes over this id. */
     private static final String SHARED_ID = "null";
+
+    /** The entries of a key whose latest one is a marker. */
+    private record Deleted(boolean due, List<ObjectIdentifier> versions, List<ObjectIdentifier> markers) {
+        Deleted(boolean due) {
+            this(due, new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    /** Names the first keys whose old versions are left, and counts the rest. */
+    private static final class Left {
+        private static final int MOST_NAMED = 1000;
+
+        private final List<OldVersion> named = new ArrayList<>();
+        private long others;
+        private long othersStuck;
+
+        void add(OldVersion version) {
+            if (named.size() < MOST_NAMED) {
+                named.add(version);
+            } else {
+                others++;
+                othersStuck += version.stuck() ? 1 : 0;
+            }
+        }
+
+        List<OldVersion> list(String folder) {
+            String why = "the bucket keeps old versions of " + others + " more objects"
+                    + (othersStuck == 0 ? "" : ", and those of " + othersStuck + " cannot be deleted");
+            Stream<OldVersion> rest =
+                    others == 0 ? Stream.empty() : Stream.of(new OldVersion(folder, why, othersStuck > 0));
+            return Stream.concat(named.stream().sorted(Comparator.comparing(OldVersion::location)), rest)
+                    .toList();
+        }
+    }
 
     List<OldVersion> erase(String folder, long deletedByMillis, Predicate<String> spared) {
         return S3Errors.call("erase old versions in", root, () -> {
@@ -62,48 +99,75 @@ record S3Versions(S3Client client, S3Address root) {
         }
     }
 
+    /** It holds about a page at a time, since ten days of a busy table's log are millions of keys. */
     private List<OldVersion> eraseListed(String folder, long deletedByMillis, Predicate<String> spared) {
-        Map<String, OldVersion> left = new TreeMap<>();
-        Set<String> due = new HashSet<>();
-        Set<String> notYetDue = new HashSet<>();
-        List<ObjectIdentifier> versions = new ArrayList<>();
-        List<ObjectIdentifier> markers = new ArrayList<>();
-        // A key's latest entry is listed before its others.
+        Left left = new Left();
+        Map<String, Deleted> deleted = new LinkedHashMap<>();
+        Set<String> unfinished = Set.of();
         for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
                 request -> request.bucket(root.bucket()).prefix(root.key() + folder))) {
             long dueByMillis = deletedByMillis - clockLeadMillis(page);
+            // A key's latest entry is listed before its others.
             for (DeleteMarkerEntry marker : page.deleteMarkers()) {
                 if (marker.isLatest() && !spared.test(locationOf(marker.key()))) {
-                    (marker.lastModified().toEpochMilli() <= dueByMillis ? due : notYetDue).add(marker.key());
+                    deleted.put(marker.key(), new Deleted(marker.lastModified().toEpochMilli() <= dueByMillis));
                 }
-                if (due.contains(marker.key()) && !SHARED_ID.equals(marker.versionId())) {
-                    markers.add(identifier(marker.key(), marker.versionId()));
+                Deleted key = deleted.get(marker.key());
+                if (key != null && !SHARED_ID.equals(marker.versionId())) {
+                    key.markers().add(identifier(marker.key(), marker.versionId()));
                 }
             }
             for (ObjectVersion version : page.versions()) {
-                if (due.contains(version.key())) {
-                    versions.add(identifier(version.key(), version.versionId()));
-                } else if (notYetDue.contains(version.key())) {
-                    left.put(
-                            version.key(),
-                            new OldVersion(locationOf(version.key()), "the bucket keeps an old version", false));
+                Deleted key = deleted.get(version.key());
+                if (key != null) {
+                    key.versions().add(identifier(version.key(), version.versionId()));
                 }
             }
+            unfinished = lastKeysOf(page).orElse(unfinished);
+            eraseAllBut(unfinished, deleted, left);
         }
+        eraseAllBut(Set.of(), deleted, left);
+        return left.list(folder);
+    }
+
+    /** One of them may go on in the next page, which is asked for by its last entry. */
+    private static Optional<Set<String>> lastKeysOf(ListObjectVersionsResponse page) {
+        Set<String> keys = new HashSet<>();
+        if (!page.deleteMarkers().isEmpty()) {
+            keys.add(page.deleteMarkers().get(page.deleteMarkers().size() - 1).key());
+        }
+        if (!page.versions().isEmpty()) {
+            keys.add(page.versions().get(page.versions().size() - 1).key());
+        }
+        return keys.isEmpty() ? Optional.empty() : Optional.of(keys);
+    }
+
+    /** Takes the keys that it has dealt with out of the map. */
+    private void eraseAllBut(Set<String> unfinished, Map<String, Deleted> deleted, Left left) {
+        List<ObjectIdentifier> versions = new ArrayList<>();
+        List<ObjectIdentifier> markers = new ArrayList<>();
+        deleted.forEach((key, entries) -> {
+            if (unfinished.contains(key)) {
+                return;
+            }
+            if (entries.due()) {
+                versions.addAll(entries.versions());
+                markers.addAll(entries.markers());
+            } else if (!entries.versions().isEmpty()) {
+                left.add(new OldVersion(locationOf(key), "the bucket keeps an old version", false));
+            }
+        });
+        deleted.keySet().retainAll(unfinished);
+        Set<String> stuck = new HashSet<>();
         for (S3Error error : S3Store.deleteAll(client, root, versions)) {
-            left.put(
-                    error.key(),
-                    new OldVersion(
-                            locationOf(error.key()), "its old version cannot be deleted: " + error.message(), true));
+            if (stuck.add(error.key())) {
+                left.add(new OldVersion(
+                        locationOf(error.key()), "its old version cannot be deleted: " + error.message(), true));
+            }
         }
         // Without its marker, a version that is left would be an object again.
-        S3Store.deleteAll(
-                client,
-                root,
-                markers.stream()
-                        .filter(marker -> !left.containsKey(marker.key()))
-                        .toList());
-        return List.copyOf(left.values());
+        markers.removeIf(marker -> stuck.contains(marker.key()));
+        S3Store.deleteAll(client, root, markers);
     }
 
     /** The markers bear the store's time, so a clock here that is ahead of it would erase early. */
