@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             GenerateCommand.class,
             StoresCommand.class,
+            CustomerCommand.class,
             BuildCommand.class,
             RiseCommand.class,
             AnalystCommand.class,

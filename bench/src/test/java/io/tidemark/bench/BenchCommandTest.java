@@ -1,9 +1,11 @@
 package io.tidemark.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidemark.minio.MinioServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -83,6 +85,25 @@ class BenchCommandTest {
                 .allMatch(ratio -> report.at(ratio).asDouble() > 0);
         assertThat(report.at("/large/upkeep/share_of_puts").asDouble()).isStrictlyBetween(0.0, 1.0);
         assertThat(report.at("/large/upkeep/jobs/MergeRange/requests").asInt()).isPositive();
+    }
+
+    @Test
+    void theCustomersJobPassesEveryCommitAndCheckInBothWays() throws IOException {
+        assumeTrue(MinioServer.isRequiredOrInstalled());
+        String tiny = "customer --files 12 --rows-per-file 16000 --writers 10 --rate 5 --rows-per-commit 200"
+                + " --warm-seconds 2 --upkeep-seconds 1 --lookup-seconds 1 --server-heap-mib 768 --worker-heap-mib 1024"
+                + " --dir " + dir;
+
+        JsonNode busy = run(tiny + " --load ingest");
+
+        assertThat(busy.at("/runs/1/take_in/percent_read").asDouble()).isStrictlyBetween(0.0, 0.5);
+        assertThat(busy.at("/runs")).hasSize(2).allSatisfy(run -> {
+            assertThat(run.at("/commits/passed").asInt()).isPositive();
+            assertThat(run.at("/verified/1/rows")).isEqualTo(run.at("/checked/live_rows"));
+        });
+        assertThat(busy.at("/runs/0/source/compactions").asInt()).isPositive();
+        assertThat(busy.at("/runs/0/source/expired_snapshots").asInt()).isPositive();
+        assertThat(dir).isEmptyDirectory();
     }
 
     private static JsonNode run(String arguments) throws IOException {

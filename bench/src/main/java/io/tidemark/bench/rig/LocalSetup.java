@@ -1,15 +1,19 @@
 package io.tidemark.bench.rig;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.minio.MinioServer;
 import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.node.local.LocalCluster;
 import io.tidemark.store.StoreConfig;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster on this machine with its store, which lasts for one run, even one that is interrupted. */
 final class LocalSetup implements AutoCloseable {
@@ -18,13 +22,18 @@ final class LocalSetup implements AutoCloseable {
     private final List<URI> data;
     private final LocalCluster cluster;
 
-    LocalSetup(RigOptions options, String runName) {
+    LocalSetup(RigOptions options, String runName, @Nullable ImitatedS3 s3) {
         this.dir = options.dir.resolve(runName).toAbsolutePath();
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         try {
             deleteAtEnd(options, dir);
             ClusterOptions.Builder builder = nodes(options);
-            this.data = options.minio ? startMinio(options, builder, runName) : folders(options);
+            if (s3 != null) {
+                deleteAtEnd(options, s3.folderOf(runName));
+                this.data = List.of(s3.serve(builder, runName));
+            } else {
+                this.data = options.minio ? startMinio(options, builder, runName) : folders(options);
+            }
             data.forEach(place -> builder.allow(place.toString()));
             this.cluster = LocalCluster.up(builder.build());
             teardown.push(cluster::down);
@@ -69,7 +78,18 @@ final class LocalSetup implements AutoCloseable {
         Optional.ofNullable(options.serverHeapMib).ifPresent(builder::serverHeapMib);
         Optional.ofNullable(options.workerHeapMib).ifPresent(builder::workerHeapMib);
         Optional.ofNullable(options.slots).ifPresent(builder::slots);
+        Optional.ofNullable(options.release).map(LocalSetup::classPathOf).ifPresent(builder::classPath);
         return builder;
+    }
+
+    private static String classPathOf(Path release) {
+        return Stream.of("lib", "cli/target/lib")
+                .map(release.toAbsolutePath()::resolve)
+                .filter(Files::isDirectory)
+                .map(jars -> jars.resolve("*").toString())
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.INVALID.error("Invalid --release " + release
+                        + ": it is neither a release nor a checkout that has been built"));
     }
 
     private List<URI> folders(RigOptions options) {
@@ -91,8 +111,7 @@ final class LocalSetup implements AutoCloseable {
     }
 
     private MinioServer startMinio(RigOptions options, Path folder) {
-        MinioServer minio = MinioServer.start(
-                folder, options.minioCpus == null ? List.of() : List.of("taskset", "-c", options.minioCpus));
+        MinioServer minio = MinioServer.start(folder, options.minioLauncher());
         teardown.push(minio::close);
         return minio;
     }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ public final class Rig implements AutoCloseable {
     private final Crowd crowd;
 
     public Rig(RigOptions options, Console console) {
+        this(options, console, null);
+    }
+
+    /** @param s3 holds the cluster's store and the table's files, and outlasts the rig */
+    public Rig(RigOptions options, Console console, @Nullable ImitatedS3 s3) {
         this.options = options;
         this.console = console;
         if (!options.urls.isEmpty() && options.data.isEmpty()) {
@@ -44,7 +50,7 @@ public final class Rig implements AutoCloseable {
         }
         this.local = options.urls.isEmpty()
                 ? new LocalSetup(
-                        options, "tidemark-bench-" + scheduler.uniqueName().substring(0, 8))
+                        options, "tidemark-bench-" + scheduler.uniqueName().substring(0, 8), s3)
                 : null;
         this.faults = local == null ? null : new Faults(local.cluster(), scheduler);
         this.servers = local == null ? options.urls : urls(local.cluster().servers());
@@ -159,6 +165,7 @@ public final class Rig implements AutoCloseable {
         facts.put("crowd", options.crowd);
         facts.put("cores", cores());
         facts.put("processor", Processor.name());
+        facts.put("release", Objects.toString(options.release, "this"));
         facts.put("java", Runtime.version().toString());
         return facts;
     }

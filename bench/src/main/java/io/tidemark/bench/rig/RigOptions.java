@@ -71,6 +71,10 @@ public final class RigOptions {
     @Nullable
     Integer slots;
 
+    @Option(names = "--release", description = "Run the nodes of another release: its folder, or a built checkout.")
+    @Nullable
+    Path release;
+
     @Option(names = "--node-arg", description = "Passed to every node, as in --node-arg=--cache-mib=64.")
     List<String> nodeArguments = List.of();
 
@@ -92,6 +96,10 @@ public final class RigOptions {
     @Option(names = "--cores", description = "The cores that rates are divided by. Default: those the nodes may use.")
     @Nullable
     Integer cores;
+
+    List<String> minioLauncher() {
+        return minioCpus == null ? List.of() : List.of("taskset", "-c", minioCpus);
+    }
 
     public static RigOptions ofSize(int servers, int workers) {
         RigOptions options = new RigOptions();

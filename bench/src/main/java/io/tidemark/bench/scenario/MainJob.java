@@ -104,8 +104,7 @@ public record MainJob(
                 .say(
                         "Ingest has stopped, and keys of its %,d commits were looked up",
                         trial.ledger().size());
-        List<JsonNode> verified =
-                verify ? rig.scheduler().map(BOTH, BOTH.size(), kind -> verify(trial, kind)) : List.of();
+        List<JsonNode> verified = verify ? rig.scheduler().map(BOTH, BOTH.size(), trial::verify) : List.of();
         Judge.Verdict verdict = trial.verdict(verified.stream()
                 .map(result -> result.required("rows").asLong())
                 .toList());
@@ -166,20 +165,6 @@ public record MainJob(
                 killing.rowsDoneBefore(),
                 killing.rowsDoneAfter(),
                 trial.ingest().commitCalls().within(killing.window()).max());
-    }
-
-    private static JsonNode verify(Trial trial, IndexKind kind) {
-        long start = System.nanoTime();
-        JsonNode result = trial.post("/indexes/" + kind.indexName() + "/verify");
-        trial.rig()
-                .console()
-                .say(
-                        "Verified %s in %.1f s: %s",
-                        kind.indexName(), Window.since(start).seconds(), result);
-        if (!result.required("exact").asBoolean()) {
-            trial.judge().fault("The " + kind.indexName() + " index differs from a scan: " + result);
-        }
-        return result;
     }
 
     private static Commits commits(Trial trial, Window idle, Window build, List<Killing> killings) {

@@ -8,9 +8,12 @@ import io.tidemark.bench.model.Ledger;
 import io.tidemark.bench.model.Question;
 import io.tidemark.bench.rig.Dataset;
 import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.traffic.Destination;
 import io.tidemark.bench.traffic.IndexKind;
 import io.tidemark.bench.traffic.Ingest;
+import io.tidemark.bench.traffic.Instants;
 import io.tidemark.bench.traffic.Lookups;
+import io.tidemark.bench.traffic.OwnTable;
 import io.tidemark.bench.traffic.QuestionMix;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
@@ -26,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A freshly imported benchmark table, with its writers, its upkeep and the judge of its answers. */
@@ -59,6 +63,7 @@ public final class Trial implements AutoCloseable {
     private final Dataset dataset;
     private final String name;
     private final Table table;
+    private final Instants instants;
     private final Ledger ledger;
     private final Ingest ingest;
     private final QuestionMix questions;
@@ -67,27 +72,61 @@ public final class Trial implements AutoCloseable {
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private final AtomicInteger upkeepRounds = new AtomicInteger();
 
+    /** A table that has just been taken in, with those who write to it and judge it. */
+    record Opening(Table table, double seconds, Instants instants, Ledger ledger, Ingest ingest, Judge judge) {}
+
     public Trial(Rig rig, Workload workload, Settings settings) {
-        this.rig = rig;
-        this.workload = workload;
-        this.settings = settings;
-        this.judge = new Judge(fault -> rig.console().say("FAULT: %s", fault));
-        this.dataset = new Dataset(rig.files(), rig.incoming(), rig.scheduler(), workload);
+        Dataset dataset = new Dataset(rig.files(), rig.incoming(), rig.scheduler(), workload);
         rig.console()
                 .say(
                         "Generating %,d rows in %,d files",
                         workload.shape().rows(), workload.shape().files());
         dataset.generate(0, 1);
-        this.name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
-        this.table = rig.client()
-                .createTable(name, workload.rows().columns(), workload.shape().keyColumns(), settings.retention());
-        long start = System.nanoTime();
-        this.ledger = new Ledger(table.importFiles("import", dataset.uris()).instantOrThrow());
-        this.importSeconds = Window.since(start).seconds();
-        rig.console().say("Imported them into %s in %.1f s", name, importSeconds);
-        this.ingest = new Ingest(rig.scheduler(), table, dataset, workload, ledger);
+        this(rig, workload, settings, dataset, imported(rig, workload, settings, dataset::uris, dataset::writeBatch));
+    }
+
+    /** For a table whose files come from elsewhere. */
+    Trial(Rig rig, Workload workload, Settings settings, Opening opening) {
+        this(rig, workload, settings, new Dataset(List.of(), rig.scheduler(), workload), opening);
+    }
+
+    private Trial(Rig rig, Workload workload, Settings settings, Dataset dataset, Opening opening) {
+        this.rig = rig;
+        this.workload = workload;
+        this.settings = settings;
+        this.dataset = dataset;
+        this.table = opening.table();
+        this.name = table.name();
+        this.importSeconds = opening.seconds();
+        this.instants = opening.instants();
+        this.ledger = opening.ledger();
+        this.ingest = opening.ingest();
+        this.judge = opening.judge();
         this.questions = new QuestionMix(
                 workload, ledger, settings.retention().multipliedBy(4).dividedBy(5));
+    }
+
+    /** @param writeBatch writes a batch's rows as a plain file, and returns its URI */
+    static Opening imported(
+            Rig rig,
+            Workload workload,
+            Settings settings,
+            Supplier<List<String>> uris,
+            IntFunction<String> writeBatch) {
+        String name = "shipments_" + rig.scheduler().uniqueName().substring(0, 8);
+        Table table = rig.client()
+                .createTable(name, workload.rows().columns(), workload.shape().keyColumns(), settings.retention());
+        long start = System.nanoTime();
+        Ledger ledger = new Ledger(table.importFiles("import", uris.get()).instantOrThrow());
+        double seconds = Window.since(start).seconds();
+        rig.console().say("Imported the files into %s in %.1f s", name, seconds);
+        Destination destination = new OwnTable(rig.scheduler(), table, workload, writeBatch);
+        Ingest ingest = new Ingest(rig.scheduler(), destination, workload, ledger);
+        return new Opening(table, seconds, Instants.of(table), ledger, ingest, judgeFor(rig));
+    }
+
+    static Judge judgeFor(Rig rig) {
+        return new Judge(fault -> rig.console().say("FAULT: %s", fault));
     }
 
     /** Another table with the same traffic and settings. */
@@ -152,7 +191,7 @@ public final class Trial implements AutoCloseable {
     }
 
     Lookups lookups(Table through, IndexKind kind) {
-        return new Lookups(through, kind, workload, ledger, judge, settings.limit());
+        return new Lookups(through, instants, kind, workload, ledger, judge, settings.limit());
     }
 
     void startTraffic() {
@@ -233,6 +272,20 @@ public final class Trial implements AutoCloseable {
                 judge.fault("The " + kind.indexName() + " index still lacks files after ingest: " + lookups.totals());
             }
         }
+    }
+
+    /** Has the service compare an index with a scan. */
+    JsonNode verify(IndexKind kind) {
+        long start = System.nanoTime();
+        JsonNode result = post("/indexes/" + kind.indexName() + "/verify");
+        rig.console()
+                .say(
+                        "Verified %s in %.1f s: %s",
+                        kind.indexName(), Window.since(start).seconds(), result);
+        if (!result.required("exact").asBoolean()) {
+            judge.fault("The " + kind.indexName() + " index differs from a scan: " + result);
+        }
+        return result;
     }
 
     /** Call once, after {@link #drain}. */

@@ -4,10 +4,7 @@ import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.model.Judge;
 import io.tidemark.bench.model.Ledger;
-import io.tidemark.bench.rig.Dataset;
 import io.tidemark.bench.workload.Workload;
-import io.tidemark.client.Table;
-import io.tidemark.client.TableWriter;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,21 +24,20 @@ public final class Ingest {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
     private final Scheduler scheduler;
-    private final Table table;
-    private final Dataset dataset;
+    private final Destination destination;
     private final Workload workload;
     private final Ledger ledger;
     private final Samples writes = new Samples();
     private final Samples commitCalls = new Samples();
+    private final AtomicInteger begun = new AtomicInteger();
     private final AtomicInteger retries = new AtomicInteger();
     private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
     private @Nullable OpenLoop loop;
     private int flooded;
 
-    public Ingest(Scheduler scheduler, Table table, Dataset dataset, Workload workload, Ledger ledger) {
+    public Ingest(Scheduler scheduler, Destination destination, Workload workload, Ledger ledger) {
         this.scheduler = scheduler;
-        this.table = table;
-        this.dataset = dataset;
+        this.destination = destination;
         this.workload = workload;
         this.ledger = ledger;
     }
@@ -48,22 +45,19 @@ public final class Ingest {
     /** @param due when each batch is due, from now */
     public void start(Judge judge, IntFunction<Duration> due) {
         if (workload.traffic().writers() > 0) {
-            TableWriter writer = table.writer();
             loop = new OpenLoop(
                     scheduler,
                     due,
-                    (number, dueNanos) -> write(writer, flooded + number, dueNanos),
+                    (number, dueNanos) -> write(flooded + number, dueNanos),
                     failure -> judge.fault("A write failed: " + failure));
         }
     }
 
     /** Before {@link #start}: uploads batches, and then times all writers committing them with no pause. */
     public Window flood(int count) {
-        TableWriter writer = table.writer();
         List<Integer> batches =
                 IntStream.range(flooded, flooded + count).boxed().toList();
-        List<List<String>> uploads =
-                scheduler.map(batches, Runtime.getRuntime().availableProcessors(), batch -> upload(writer, batch));
+        List<LongSupplier> uploads = scheduler.map(batches, Runtime.getRuntime().availableProcessors(), this::upload);
         long start = System.nanoTime();
         scheduler.map(batches, workload.traffic().writers(), batch -> commit(batch, uploads.get(batch - flooded)));
         flooded += count;
@@ -71,7 +65,7 @@ public final class Ingest {
     }
 
     /** Lets held commits go, and returns when every commit has its outcome. */
-    public void stop() {
+    public synchronized void stop() {
         stopping.complete(true);
         if (loop != null) {
             loop.stop();
@@ -87,50 +81,39 @@ public final class Ingest {
         return commitCalls;
     }
 
+    /** The writes that fell due, whatever came of them. */
+    public int begun() {
+        return begun.get();
+    }
+
     /** How often the client gave up, so that the writer had to call again. */
     public int retries() {
         return retries.get();
     }
 
-    private void write(TableWriter writer, int batch, long dueNanos) {
-        List<String> uploads = upload(writer, batch);
+    private void write(int batch, long dueNanos) {
+        begun.incrementAndGet();
+        LongSupplier commit = upload(batch);
         boolean held = workload.traffic().heldBack(batch);
         if (held) {
             scheduler.awaitDone(stopping, workload.traffic().hold());
         }
         long called = System.nanoTime();
-        commit(batch, uploads);
+        commit(batch, commit);
         if (!held) {
             commitCalls.add(called);
             writes.add(dueNanos);
         }
     }
 
-    private List<String> upload(TableWriter writer, int batch) {
-        return patiently(
-                () -> workload.traffic().unaware(batch) ? List.of(dataset.writeBatch(batch)) : prepare(writer, batch));
+    private LongSupplier upload(int batch) {
+        return patiently(() -> destination.upload(batch));
     }
 
-    private long commit(int batch, List<String> uploads) {
-        boolean unaware = workload.traffic().unaware(batch);
-        String requestId = "batch-" + batch;
-        long instant = patiently(() ->
-                (unaware ? table.register(requestId, uploads) : table.commit(requestId, uploads)).instantOrThrow());
+    private long commit(int batch, LongSupplier commit) {
+        long instant = patiently(commit::getAsLong);
         ledger.add(batch, instant);
         return instant;
-    }
-
-    private List<String> prepare(TableWriter writer, int batch) {
-        List<Object[]> keys = workload.deletes(batch)
-                .mapToObj(serial -> workload.rows().keyValues(workload.keyOf(serial)))
-                .toList();
-        Iterable<Object[]> rows =
-                () -> workload.upserts(batch).mapToObj(workload::row).iterator();
-        if (keys.isEmpty()) {
-            return List.of(writer.prepare(rows));
-        }
-        CompletableFuture<String> deletes = scheduler.fork(() -> writer.prepareDeletes(keys));
-        return List.of(writer.prepare(rows), scheduler.await(deletes));
     }
 
     private <T> T patiently(Supplier<T> call) {

@@ -54,7 +54,7 @@ public final class Lookups {
         }
     }
 
-    private final Table table;
+    private final Instants instants;
     private final Index index;
     private final Workload workload;
     private final Ledger ledger;
@@ -66,8 +66,9 @@ public final class Lookups {
     private final Samples firstRows = new Samples();
     private Totals totals = Totals.NONE;
 
-    public Lookups(Table table, IndexKind kind, Workload workload, Ledger ledger, Judge judge, int limit) {
-        this.table = table;
+    public Lookups(
+            Table table, Instants instants, IndexKind kind, Workload workload, Ledger ledger, Judge judge, int limit) {
+        this.instants = instants;
         this.index = table.index(kind.indexName());
         this.workload = workload;
         this.ledger = ledger;
@@ -79,17 +80,17 @@ public final class Lookups {
     }
 
     /** Asks in an open loop until the returned action is run. */
-    public Runnable start(Scheduler scheduler, double perSecond, Supplier<Question> questions, QuestionMix instants) {
+    public Runnable start(Scheduler scheduler, double perSecond, Supplier<Question> questions, QuestionMix mix) {
         return new OpenLoop(
                 scheduler,
                 number -> Duration.ofNanos((long) (number * 1e9 / perSecond)),
-                (number, due) -> ask(questions.get(), instants.nextInstant(), due),
+                (number, due) -> ask(questions.get(), mix.nextInstant(), due),
                 judge::lookupFailed)::stop;
     }
 
     /** Returns the number of files that were read without the index. */
     public long ask(Question question, OptionalLong at, long dueNanos) {
-        Read read = at.isPresent() ? Read.latest().at(at.getAsLong()) : Read.latest();
+        Read read = at.isPresent() ? instants.at(at.getAsLong()) : Read.latest();
         boolean point = question instanceof Question.Key;
         List<String> columns = point && !covering ? columnNames : FEW_COLUMNS;
         if (!point || covering) {
@@ -99,11 +100,12 @@ public final class Lookups {
         try (var reply = index.lookup(question.condition(workload), read)) {
             long[] serials = checkRows(reply, columns, dueNanos);
             latencies.add(dueNanos);
-            if (at.isPresent() ? reply.instant() != at.getAsLong() : reply.instant() < acknowledged) {
-                judge.fault("A lookup at " + at + " read instant " + reply.instant() + " after " + acknowledged
+            long instant = instants.of(reply);
+            if (at.isPresent() ? instant != at.getAsLong() : instant < acknowledged) {
+                judge.fault("A lookup at " + at + " read instant " + instant + " after " + acknowledged
                         + " was acknowledged");
             }
-            judge.submit(new Answer(question, reply.instant(), serials, !point && serials.length == limit));
+            judge.submit(new Answer(question, instant, serials, !point && serials.length == limit));
             var stats = reply.stats();
             long scanned = stats.filesScanned();
             count(new Totals(
@@ -117,9 +119,7 @@ public final class Lookups {
                     scanned));
             return scanned;
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.EXPIRED
-                    || at.isEmpty()
-                    || at.getAsLong() >= table.info().oldestInstant()) {
+            if (e.code() != ErrorCode.EXPIRED || at.isEmpty() || !instants.mayHaveExpired(at.getAsLong())) {
                 throw e;
             }
             count(new Totals(1, 1, 1, 0, 0, 0, 0, 0));
@@ -153,7 +153,7 @@ public final class Lookups {
                 firstRows.add(dueNanos);
                 first = false;
             }
-            long serial = Rows.serialOf((Instant) row[eventTime]);
+            long serial = workload.rows().serialOf((Instant) row[eventTime]);
             Object[] written = workload.row(serial);
             Object[] expected =
                     Arrays.stream(positions).mapToObj(i -> written[i]).toArray();

@@ -3,8 +3,11 @@ package io.tidemark.bench.workload;
 import io.tidemark.format.schema.ColumnDefinition;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -21,9 +24,11 @@ public final class Rows {
     public static final String POSTCODE = "recipient_postcode";
     public static final String STATUS = "status";
     public static final String EVENT_TIME = "event_time";
+    /** Those before the payload. */
+    public static final int NARROW_COLUMNS = 7;
+
     public static final List<String> STATUSES = List.of("created", "collected", "in_transit", "delivered", "returned");
 
-    private static final int NARROW_COLUMNS = 7;
     private static final int WIDE_COLUMNS = 30;
     private static final int PAYLOAD_BYTES = 176;
     private static final int EVENTS_PER_SHIPMENT = 6;
@@ -31,12 +36,17 @@ public final class Rows {
     private static final int EVENT_STRIDE = 100_003;
     private static final Instant FIRST_EVENT = Instant.parse("2027-01-01T00:00:00Z");
     private static final int MICROS_PER_ROW = 16;
+    /** At the standard rate, the customer's 30 billion rows are of this many days. */
+    private static final int CUSTOMER_DAYS = 6;
 
     private final TableShape shape;
     private final Postcodes postcodes;
     private final Permutation numericIds;
     private final long idSeed;
     private final long valueSeed;
+    private final long rowsPerDay;
+    /** The day of the table's last file, and of all later writes. */
+    private final long today;
 
     public Rows(TableShape shape) {
         this.shape = shape;
@@ -44,6 +54,10 @@ public final class Rows {
         this.idSeed = Mix.hash(shape.seed(), 2);
         this.valueSeed = Mix.hash(shape.seed(), 3);
         this.numericIds = new Permutation(idSeed, 20);
+        this.rowsPerDay = shape.width() == TableShape.Width.CUSTOMER
+                ? (long) Math.ceilDiv(shape.files(), CUSTOMER_DAYS) * shape.rowsPerFile()
+                : shape.rows();
+        this.today = (shape.rows() - 1) / rowsPerDay;
     }
 
     public TableShape shape() {
@@ -70,21 +84,33 @@ public final class Rows {
     }
 
     public Object[] row(long key, long serial) {
+        return row(key, serial, serial);
+    }
+
+    /** @param payload rows with the same number have the same payload */
+    Object[] row(long key, long serial, long payload) {
+        Object[] narrow = narrowRow(key, serial);
+        Object[] row = width() == NARROW_COLUMNS ? narrow : Arrays.copyOf(narrow, width());
+        long noise = Mix.hash(valueSeed, payload);
+        for (int column = NARROW_COLUMNS; column < row.length; column++) {
+            row[column] = payload(Mix.hash(noise, column));
+        }
+        return row;
+    }
+
+    public Object[] narrowRow(long key, long serial) {
         long noise = Mix.hash(valueSeed, serial);
         int postcode = postcodes.of(serial);
-        Object[] row = new Object[width()];
+        Object[] row = new Object[NARROW_COLUMNS];
         row[0] = shipmentId(key);
         row[1] = shape.key() == TableShape.Key.SHIPMENT ? (int) (noise & 0xFF) % EVENTS_PER_SHIPMENT : event(key);
         if (postcode != Postcodes.NULL) {
             row[2] = Postcodes.text(postcode);
         }
         row[3] = STATUSES.get(status(serial));
-        row[4] = FIRST_EVENT.plus(serial * MICROS_PER_ROW + (noise >>> 8 & (MICROS_PER_ROW - 1)), ChronoUnit.MICROS);
+        row[4] = timeOf(serial, noise >>> 8 & (MICROS_PER_ROW - 1));
         row[5] = (int) (noise >>> 16 & 0xFFFF) % 400;
         row[6] = 50 + (int) (noise >>> 32 & 0xFFFF) % 30_000;
-        for (int column = NARROW_COLUMNS; column < row.length; column++) {
-            row[column] = payload(Mix.hash(noise, column));
-        }
         return row;
     }
 
@@ -109,12 +135,25 @@ public final class Rows {
         return (int) Mix.below(Mix.hash(valueSeed, serial), STATUSES.size());
     }
 
-    public static long serialOf(Instant eventTime) {
-        return Math.floorDiv(ChronoUnit.MICROS.between(FIRST_EVENT, eventTime), MICROS_PER_ROW);
+    public LocalDate dayOf(long serial) {
+        return LocalDate.ofInstant(timeOf(serial, 0), ZoneOffset.UTC);
+    }
+
+    public long serialOf(Instant eventTime) {
+        long day = Math.min(today, ChronoUnit.DAYS.between(FIRST_EVENT, eventTime));
+        long micros = ChronoUnit.MICROS.between(FIRST_EVENT.plus(day, ChronoUnit.DAYS), eventTime);
+        return day * rowsPerDay + Math.floorDiv(micros, MICROS_PER_ROW);
+    }
+
+    private Instant timeOf(long serial, long extraMicros) {
+        long day = Math.min(today, serial / rowsPerDay);
+        return FIRST_EVENT
+                .plus(day, ChronoUnit.DAYS)
+                .plus((serial - day * rowsPerDay) * MICROS_PER_ROW + extraMicros, ChronoUnit.MICROS);
     }
 
     private int width() {
-        return shape.width() == TableShape.Width.WIDE ? WIDE_COLUMNS : NARROW_COLUMNS;
+        return shape.width() == TableShape.Width.NARROW ? NARROW_COLUMNS : WIDE_COLUMNS;
     }
 
     private static int event(long key) {

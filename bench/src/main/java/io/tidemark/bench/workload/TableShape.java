@@ -8,7 +8,9 @@ import java.util.Locale;
 public record TableShape(long seed, long rows, int rowsPerFile, Width width, Key key, Ids ids) {
     public enum Width {
         NARROW,
-        WIDE
+        WIDE,
+        /** Wide, and spread over days. A row's payload follows from its place in its file, so files can share it. */
+        CUSTOMER
     }
 
     /** The record key. With {@code COMPOSITE} and {@code NONE} a shipment has six events. */

@@ -72,7 +72,14 @@ public final class Workload {
     }
 
     public Object[] row(long serial) {
-        return rows.row(keyOf(serial), serial);
+        return rows.row(keyOf(serial), serial, payloadOf(serial));
+    }
+
+    private long payloadOf(long serial) {
+        if (shape().width() != TableShape.Width.CUSTOMER) {
+            return serial;
+        }
+        return serial < baseRows ? serial % shape().rowsPerFile() : baseRows + (serial - baseRows) % batchSize;
     }
 
     public long keyOf(long serial) {

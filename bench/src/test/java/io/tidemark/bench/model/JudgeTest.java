@@ -3,7 +3,6 @@ package io.tidemark.bench.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.workload.Postcodes;
-import io.tidemark.bench.workload.Rows;
 import io.tidemark.bench.workload.TableShape;
 import io.tidemark.bench.workload.Traffic;
 import io.tidemark.bench.workload.Workload;
@@ -59,19 +58,22 @@ class JudgeTest {
             assertThat(LongStream.range(0, model.endSerial())
                             .filter(model::isLive)
                             .toArray())
-                    .isEqualTo(serials(copy, row -> true));
+                    .isEqualTo(serials(workload, copy, row -> true));
         }
         for (long serial = 0; serial < model.endSerial(); serial += 97) {
             Object[] sample = workload.row(serial);
             int postcode = workload.rows().postcodes().of(serial);
             assertThat(live(model, new Question.Postcode(postcode)))
-                    .isEqualTo(serials(copy, row -> Objects.equals(row[2], sample[2])));
+                    .isEqualTo(serials(workload, copy, row -> Objects.equals(row[2], sample[2])));
             assertThat(live(model, new Question.Key(workload.keyOf(serial))))
                     .isEqualTo(serials(
-                            copy, row -> row[0].equals(sample[0]) && (keyWidth < 2 || row[1].equals(sample[1]))));
+                            workload,
+                            copy,
+                            row -> row[0].equals(sample[0]) && (keyWidth < 2 || row[1].equals(sample[1]))));
             int sector = Math.max(0, postcode) / Postcodes.PER_SECTOR;
             assertThat(live(model, new Question.Sector(sector)))
                     .isEqualTo(serials(
+                            workload,
                             copy,
                             row -> row[2] instanceof String text && text.startsWith(Postcodes.sectorText(sector))));
         }
@@ -127,10 +129,10 @@ class JudgeTest {
         assertThat(Collections.max(counts.values())).isBetween(11_000L, 13_500L);
     }
 
-    private static long[] serials(Map<List<Object>, Object[]> copy, Predicate<Object[]> filter) {
+    private static long[] serials(Workload workload, Map<List<Object>, Object[]> copy, Predicate<Object[]> filter) {
         return copy.values().stream()
                 .filter(filter)
-                .mapToLong(row -> Rows.serialOf((Instant) row[4]))
+                .mapToLong(row -> workload.rows().serialOf((Instant) row[4]))
                 .sorted()
                 .toArray();
     }

@@ -1,0 +1,212 @@
+package io.tidemark.bench;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tidemark.bench.lake.Lake;
+import io.tidemark.bench.rig.Console;
+import io.tidemark.bench.rig.ImitatedS3;
+import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.rig.RigOptions;
+import io.tidemark.bench.scenario.CustomerJob;
+import io.tidemark.bench.scenario.CustomerJob.Way;
+import io.tidemark.bench.workload.TableShape;
+import io.tidemark.bench.workload.Traffic;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "customer",
+        description = "Takes in a table of large, wide Spark files on an imitation of S3, and builds both indexes"
+                + " beside wide writers.",
+        footer = "%nExample: tidemark bench customer --cpus 0-19 --minio-cpus 20-25 --workers 2")
+final class CustomerCommand implements Callable<Integer> {
+    private static final int S3_READS_PER_PREFIX = 5_500;
+    private static final int CUSTOMER_CORES = 200;
+    private static final Duration HOLD = Duration.ofMinutes(2);
+
+    enum Load {
+        QUIET,
+        INGEST
+    }
+
+    /** @param error what ended the run early */
+    record Run(
+            Way way,
+            Load load,
+            boolean ok,
+            @Nullable String error,
+            @JsonUnwrapped CustomerJob.@Nullable Result result,
+            Traffic ingest,
+            Map<String, Object> rig) {}
+
+    record Report(boolean ok, TableShape table, int files, long bytes, List<Run> runs) {}
+
+    @Spec
+    CommandSpec command;
+
+    @Option(names = "--seed", description = "Decides every value. Default: ${DEFAULT-VALUE}.")
+    long seed = 1;
+
+    @Option(names = "--files", description = "Files before ingest begins. Default: ${DEFAULT-VALUE}.")
+    int files = 1_200;
+
+    @Option(names = "--rows-per-file", description = "Default: ${DEFAULT-VALUE}, which make 540 MB.")
+    int rowsPerFile = Lake.CUSTOMER_ROWS_PER_FILE;
+
+    @Option(names = "--key", description = "shipment (the default), composite, or none for writers that only append.")
+    TableShape.Key key = TableShape.Key.SHIPMENT;
+
+    @Option(names = "--way", split = ",", description = "follow or import. Default: both.")
+    List<Way> ways = List.of(Way.values());
+
+    @Option(names = "--load", split = ",", description = "quiet or ingest. Default: both.")
+    List<Load> loads = List.of(Load.values());
+
+    @Option(names = "--writers", description = "Default: ${DEFAULT-VALUE}.")
+    int writers = 200;
+
+    @Option(names = "--rows-per-commit", description = "Default: ${DEFAULT-VALUE}.")
+    int rowsPerCommit = 9_000;
+
+    @Option(names = "--rate", description = "At 1, the default, each writer commits every 30 s; at 10, every 3 s.")
+    double rate = 1;
+
+    @Option(
+            names = "--library-percent",
+            description = "Writers of the imported table that use the Java client. The others name files."
+                    + " Default: ${DEFAULT-VALUE}.")
+    int libraryPercent = 20;
+
+    @Option(
+            names = "--prefix-reads",
+            description = "The reads that a folder takes in a second. Default: S3's 5,500 for each 200 cores of nodes.")
+    @Nullable
+    Integer prefixReads;
+
+    @Option(names = "--retain-seconds", description = "The table's retention. Default: ${DEFAULT-VALUE}.")
+    int retainSeconds = 60;
+
+    @Option(names = "--source-retain-seconds", description = "The source's retention. Default: ${DEFAULT-VALUE}.")
+    int sourceRetainSeconds = 600;
+
+    @Option(
+            names = "--upkeep-seconds",
+            description = "The pause between the source's rounds of expiry and compaction. Default: ${DEFAULT-VALUE}.")
+    int upkeepSeconds = 10;
+
+    @Option(
+            names = "--warm-seconds",
+            description = "How long the source's writers run before it is followed. Default: ${DEFAULT-VALUE}.")
+    int warmSeconds = 10;
+
+    @Option(names = "--lookup-seconds", description = "Lookups after the builds. Default: ${DEFAULT-VALUE}.")
+    int lookupSeconds = 20;
+
+    @Option(
+            names = "--most-ingest-seconds",
+            description = "Writers stop then, even if the job has not ended. Default: ${DEFAULT-VALUE}.")
+    int mostIngestSeconds = 180;
+
+    @Mixin
+    RigOptions rigOptions;
+
+    @Override
+    public Integer call() {
+        if (!(rate > 0) || upkeepSeconds < 1 || (prefixReads != null && prefixReads < 1)) {
+            throw ErrorCode.INVALID.error("Invalid --rate, --upkeep-seconds or --prefix-reads: each must be above 0");
+        }
+        TableShape shape = new TableShape(
+                seed, (long) files * rowsPerFile, rowsPerFile, TableShape.Width.CUSTOMER, key, TableShape.Ids.UUID);
+        // Bad options are refused before the table is made.
+        traffic(Way.IMPORT, Load.INGEST);
+        // Iceberg's library would log every commit.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org", "warn");
+        Console console = new Console(command.commandLine().getErr());
+        try (SystemScheduler scheduler = new SystemScheduler();
+                ImitatedS3 s3 = new ImitatedS3(rigOptions, scheduler)) {
+            console.say("Writing %,d rows in %,d files", shape.rows(), files);
+            Lake lake = new Lake(s3, scheduler, shape);
+            List<Run> runs = new ArrayList<>();
+            for (Load load : loads) {
+                for (Way way : ways) {
+                    console.say("Next: %s", title(way, load));
+                    runs.add(run(console, s3, lake, new Workload(shape, traffic(way, load)), way, load));
+                    lake.deleteLaterFiles();
+                }
+            }
+            Report report = new Report(runs.stream().allMatch(Run::ok), shape, files, lake.firstBytes(), runs);
+            summarize(console, report);
+            command.commandLine().getOut().println(JsonLine.of(report));
+            return report.ok() ? 0 : 1;
+        }
+    }
+
+    private Run run(Console console, ImitatedS3 s3, Lake lake, Workload workload, Way way, Load load) {
+        CustomerJob.Times times = new CustomerJob.Times(
+                Duration.ofSeconds(retainSeconds),
+                Duration.ofSeconds(sourceRetainSeconds),
+                Duration.ofSeconds(upkeepSeconds),
+                Duration.ofSeconds(warmSeconds),
+                Duration.ofSeconds(lookupSeconds),
+                Duration.ofSeconds(mostIngestSeconds));
+        try (Rig rig = new Rig(rigOptions, console, s3);
+                CustomerJob job = new CustomerJob(rig, s3, lake, workload, times)) {
+            int reads = prefixReads != null ? prefixReads : S3_READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
+            s3.limitPrefixes(reads);
+            Map<String, Object> facts = rig.describe();
+            facts.putAll(Map.of("store", "minio", "store_delay", true, "prefix_reads", reads));
+            try {
+                CustomerJob.Result result = job.run(way);
+                return new Run(way, load, result.ok(), null, result, workload.traffic(), facts);
+            } catch (TidemarkException e) {
+                console.say("FAULT: %s", e.getMessage());
+                return new Run(way, load, false, e.getMessage(), null, workload.traffic(), facts);
+            }
+        }
+    }
+
+    private Traffic traffic(Way way, Load load) {
+        return new Traffic(
+                load == Load.QUIET ? 0 : writers,
+                rowsPerCommit,
+                Duration.ofNanos((long) (30e9 / rate)),
+                false,
+                // Iceberg's writers can delete.
+                way == Way.FOLLOW ? 0 : 100 - libraryPercent,
+                HOLD);
+    }
+
+    private static void summarize(Console console, Report report) {
+        console.say(
+                "%,d files, %,.1f GB, %,d rows",
+                report.files(), report.bytes() / 1e9, report.table().rows());
+        for (Run run : report.runs()) {
+            console.say(
+                    "%s, on %s cores of %s",
+                    title(run.way(), run.load()),
+                    run.rig().get("cores"),
+                    run.rig().get("processor"));
+            List<String> lines = run.result() == null
+                    ? List.of("failed: " + run.error())
+                    : run.result().describe();
+            lines.forEach(line -> console.say("  %s", line));
+        }
+    }
+
+    private static String title(Way way, Load load) {
+        return way.name().toLowerCase(Locale.ROOT) + (load == Load.QUIET ? " with no ingest" : " under ingest");
+    }
+}

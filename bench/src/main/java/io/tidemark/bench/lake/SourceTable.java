@@ -1,0 +1,287 @@
+package io.tidemark.bench.lake;
+
+import io.tidemark.bench.model.TableModel;
+import io.tidemark.bench.traffic.Destination;
+import io.tidemark.bench.traffic.Instants;
+import io.tidemark.bench.workload.Rows;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.Read;
+import io.tidemark.format.schema.ColumnDefinition;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+
+/**
+ * The lake as an Iceberg table in a catalog of its own, changed only through Iceberg's library. Its writers upsert as Flink
+ * does, with an equality delete for each key. They take turns to commit, since rivals could not keep the standard rate.
+ */
+public final class SourceTable implements Destination, AutoCloseable {
+    /** The sequence number of the snapshot that has the first files. */
+    public static final long FIRST_INSTANT = 1;
+
+    private static final int FILES_COMPACTED_AT_ONCE = 16;
+    private static final MessageType POSITION_DELETES = MessageTypeParser.parseMessageType(
+            "message table { required binary file_path (STRING) = 2147483546; required int64 pos = 2147483545; }");
+
+    private record SmallFile(int batch, DataFile data, Optional<DeleteFile> positions) {}
+
+    private final Lake lake;
+    private final Workload workload;
+    private final JdbcCatalog catalog;
+    private final TableIdentifier name;
+    private final Table table;
+    private final PartitionSpec byDay;
+    private final IntFunction<WrittenFile> batches;
+    /** Stands in for compaction's reading of the deletes. */
+    private final TableModel contents;
+
+    private final Deque<SmallFile> smallFiles = new ArrayDeque<>();
+    private final Map<Long, Snapshot> snapshotsByInstant = new HashMap<>();
+    private final Map<Long, Long> instantsBySnapshot = new HashMap<>();
+    private int compactions;
+
+    public SourceTable(Lake lake, Workload workload, String catalogName, String catalogUri) {
+        this.lake = lake;
+        this.workload = workload;
+        this.contents = new TableModel(workload);
+        this.batches = lake.batches(StockParquet.ICEBERG, workload);
+        this.catalog = new JdbcCatalog(_ -> new LakeFileIO(lake), null, true);
+        catalog.initialize(
+                catalogName,
+                Map.of(
+                        "jdbc.schema-version",
+                        "V1",
+                        CatalogProperties.URI,
+                        catalogUri,
+                        CatalogProperties.WAREHOUSE_LOCATION,
+                        Lake.uriOf(Lake.METADATA)));
+        this.name = TableIdentifier.of(
+                "logistics", "shipments_" + UUID.randomUUID().toString().substring(0, 8));
+        Schema schema = schemaOf(workload.rows().columns());
+        // It begins with no partitions, because only deletes with none reach a key's rows of every day.
+        this.table = catalog.buildTable(name, schema)
+                .withProperty(
+                        TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(schema)))
+                .create();
+        table.updateSpec().addField(Expressions.day(Rows.EVENT_TIME)).commit();
+        this.byDay = table.spec();
+        AppendFiles append = table.newAppend();
+        long serial = 0;
+        for (WrittenFile file : lake.firstFiles()) {
+            append.appendFile(dataFile(file, serial));
+            serial += file.footer().getNum_rows();
+        }
+        commit(append);
+    }
+
+    public String name() {
+        return name.toString();
+    }
+
+    @Override
+    public LongSupplier upload(int batch) {
+        DataFile data = dataFile(batches.apply(batch), workload.firstSerial(batch));
+        if (workload.shape().keyColumns().isEmpty()) {
+            return () -> commit(table.newAppend().appendFile(data), new SmallFile(batch, data, Optional.empty()));
+        }
+        Map<Long, Long> lastWrites = new HashMap<>();
+        LongStream.concat(workload.upserts(batch), workload.deletes(batch))
+                .forEachOrdered(serial -> lastWrites.put(workload.keyOf(serial), serial));
+        DeleteFile keys = equalityDeletes(List.copyOf(lastWrites.keySet()));
+        Optional<DeleteFile> positions = positionDeletes(batch, data, lastWrites);
+        return () -> {
+            RowDelta delta = table.newRowDelta().addRows(data).addDeletes(keys);
+            positions.ifPresent(delta::addDeletes);
+            return commit(delta, new SmallFile(batch, data, positions));
+        };
+    }
+
+    /** Rewrites the oldest small files as one, without their dead rows. Call it and {@link #expireBefore} from one thread. */
+    public void compact() {
+        List<SmallFile> old = new ArrayList<>();
+        Snapshot read;
+        long[] live;
+        synchronized (this) {
+            while (old.size() < FILES_COMPACTED_AT_ONCE && !smallFiles.isEmpty()) {
+                old.add(smallFiles.remove());
+            }
+            read = table.currentSnapshot();
+            live = old.stream()
+                    .flatMapToLong(file -> workload.upserts(file.batch()))
+                    .filter(contents::isLive)
+                    .toArray();
+        }
+        if (live.length == 0) {
+            return;
+        }
+        DataFile compacted = dataFile(lake.writeCompacted(workload, Arrays.stream(live)), live[0]);
+        synchronized (this) {
+            RewriteFiles rewrite = table.newRewrite()
+                    .validateFromSnapshot(read.snapshotId())
+                    .dataSequenceNumber(read.sequenceNumber())
+                    .addFile(compacted);
+            for (SmallFile file : old) {
+                rewrite.deleteFile(file.data());
+                file.positions().ifPresent(rewrite::deleteFile);
+            }
+            commit(rewrite);
+            compactions++;
+        }
+    }
+
+    /** Also deletes the files that only those snapshots had. */
+    public synchronized void expireBefore(long millis) {
+        table.expireSnapshots().expireOlderThan(millis).commit();
+    }
+
+    public synchronized int compactions() {
+        return compactions;
+    }
+
+    public synchronized long expiredSnapshots() {
+        return snapshotsByInstant.values().stream()
+                .filter(snapshot -> table.snapshot(snapshot.snapshotId()) == null)
+                .count();
+    }
+
+    /** For a table that has begun to follow this one by now. */
+    public Instants instants(Duration retention) {
+        long firstFollowed = latestInstant();
+        return new Instants() {
+            @Override
+            public Read at(long instant) {
+                return Read.latest().atSnapshot(snapshotAt(instant).snapshotId());
+            }
+
+            @Override
+            public long of(io.tidemark.client.Rows reply) {
+                return instantOf(reply.snapshotId().orElseThrow());
+            }
+
+            @Override
+            public boolean mayHaveExpired(long instant) {
+                long age = System.currentTimeMillis() - snapshotAt(instant).timestampMillis();
+                return instant < firstFollowed || (instant < latestInstant() && age > retention.toMillis());
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        catalog.close();
+    }
+
+    private synchronized long commit(SnapshotUpdate<?> update, SmallFile added) {
+        long instant = commit(update);
+        contents.apply(added.batch());
+        smallFiles.add(added);
+        return instant;
+    }
+
+    private synchronized long commit(SnapshotUpdate<?> update) {
+        update.commit();
+        Snapshot snapshot = table.currentSnapshot();
+        snapshotsByInstant.put(snapshot.sequenceNumber(), snapshot);
+        instantsBySnapshot.put(snapshot.snapshotId(), snapshot.sequenceNumber());
+        return snapshot.sequenceNumber();
+    }
+
+    private synchronized long latestInstant() {
+        return snapshotsByInstant.size();
+    }
+
+    private synchronized Snapshot snapshotAt(long instant) {
+        return Optional.ofNullable(snapshotsByInstant.get(instant)).orElseThrow();
+    }
+
+    private synchronized long instantOf(long snapshotId) {
+        return Optional.ofNullable(instantsBySnapshot.get(snapshotId)).orElseThrow();
+    }
+
+    private DataFile dataFile(WrittenFile file, long anySerial) {
+        return DataFiles.builder(byDay)
+                .withPath(Lake.uriOf(file.key()))
+                .withFormat(FileFormat.PARQUET)
+                .withPartitionValues(List.of(workload.rows().dayOf(anySerial).toString()))
+                .withFileSizeInBytes(file.size())
+                .withMetrics(FileMetrics.of(file, byDay.schema()))
+                .build();
+    }
+
+    private DeleteFile equalityDeletes(List<Long> keys) {
+        int keyColumns = workload.shape().keyColumns().size();
+        WrittenFile file = lake.writeDeletes(
+                StockParquet.ICEBERG.schemaOf(workload.rows().columns().subList(0, keyColumns)),
+                keys.stream().map(workload.rows()::keyValues));
+        return deleteFile(file, PartitionSpec.unpartitioned())
+                .ofEqualityDeletes(IntStream.rangeClosed(1, keyColumns).toArray())
+                .withMetrics(FileMetrics.of(file, byDay.schema()))
+                .build();
+    }
+
+    /** An equality delete spares the rows of its own commit. */
+    private Optional<DeleteFile> positionDeletes(int batch, DataFile data, Map<Long, Long> lastWrites) {
+        List<Object[]> rows = workload.upserts(batch)
+                .filter(serial -> !Long.valueOf(serial).equals(lastWrites.get(workload.keyOf(serial))))
+                .mapToObj(serial -> new Object[] {data.location(), serial - workload.firstSerial(batch)})
+                .toList();
+        return rows.isEmpty()
+                ? Optional.empty()
+                : Optional.of(deleteFile(lake.writeDeletes(POSITION_DELETES, rows.stream()), byDay)
+                        .ofPositionDeletes()
+                        .withPartition(data.partition())
+                        .withReferencedDataFile(data.location())
+                        .build());
+    }
+
+    private static FileMetadata.Builder deleteFile(WrittenFile file, PartitionSpec spec) {
+        return FileMetadata.deleteFileBuilder(spec)
+                .withPath(Lake.uriOf(file.key()))
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(file.size())
+                .withRecordCount(file.footer().getNum_rows());
+    }
+
+    private static Schema schemaOf(List<ColumnDefinition> columns) {
+        return new Schema(IntStream.range(0, columns.size())
+                .mapToObj(i -> Types.NestedField.optional(
+                        i + 1,
+                        columns.get(i).name(),
+                        Types.fromTypeName(columns.get(i).type())))
+                .toList());
+    }
+}

@@ -1,0 +1,126 @@
+package io.tidemark.bench.rig;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.minio.MinioServer;
+import io.tidemark.node.local.ClusterOptions;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Stores;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.commons.io.FileUtils;
+
+/** MinIO as clusters would meet S3, with a bucket for the lake and an Iceberg catalog. One cluster after another uses it. */
+public final class ImitatedS3 implements AutoCloseable {
+    public static final String LAKE = "shipments";
+    public static final String CATALOG = "lake";
+
+    private final Path dir;
+    private final boolean keep;
+    private final MinioServer minio;
+    private final ObjectStore lake;
+    private final PiecedObjects pieced;
+    private final S3Gateway gateway;
+
+    public ImitatedS3(RigOptions options, Scheduler scheduler) {
+        if (!options.urls.isEmpty() || !options.data.isEmpty() || options.storeDelay || options.logMinio) {
+            throw ErrorCode.INVALID.error("Cannot use --url, --data, --store-delay or --log-minio:"
+                    + " this benchmark starts its own clusters, on one MinIO that has S3's delay");
+        }
+        this.dir = options.dir
+                .resolve("tidemark-lake-" + scheduler.uniqueName().substring(0, 8))
+                .toAbsolutePath();
+        this.keep = options.keep;
+        this.minio = MinioServer.start(dir, options.minioLauncher());
+        Runtime.getRuntime().addShutdownHook(new Thread(this::stopMinio));
+        this.lake = Stores.openPlain(minio.createBucket(LAKE));
+        this.pieced = new PiecedObjects(LAKE, lake);
+        this.gateway = new S3Gateway(minio.endpoint(), pieced, scheduler);
+    }
+
+    /** With no delay, and not counted. An object that is in pieces shows only its own here. */
+    public ObjectStore lake() {
+        return lake;
+    }
+
+    /** The object that clusters see is the pieces in a row. They are of its {@code own} bytes, or of other objects. */
+    public void putInPieces(String key, byte[] own, List<Slice> pieces) {
+        pieced.put(key, own, pieces);
+    }
+
+    public void delete(List<String> keys) {
+        pieced.delete(keys);
+    }
+
+    /** Where a bucket is for clusters. */
+    public URI addressOf(String bucket) {
+        return URI.create("s3://" + bucket + "/?endpoint=" + gateway.endpoint());
+    }
+
+    public String catalogUri() {
+        return "jdbc:sqlite:" + dir.resolve("catalog.db") + "?journal_mode=WAL&synchronous=OFF&busy_timeout=10000";
+    }
+
+    /** Writes get the share of this that they have on S3. */
+    public void limitPrefixes(int readsPerSecond) {
+        gateway.limitPrefixes(readsPerSecond);
+    }
+
+    /** All that clusters and their clients have asked, grouped by a function of {@code /bucket/key}. */
+    public <K> Map<K, Requests> requests(Function<String, K> group) {
+        return gateway.requestsByPath().entrySet().stream()
+                .collect(Collectors.toMap(path -> group.apply(path.getKey()), Map.Entry::getValue, Requests::plus));
+    }
+
+    public Duration minioCpu() {
+        return ProcessHandle.of(minio.pid())
+                .flatMap(process -> process.info().totalCpuDuration())
+                .orElse(Duration.ZERO);
+    }
+
+    /** Gives a new cluster a bucket and the catalog, and returns the lake's address. */
+    URI serve(ClusterOptions.Builder cluster, String bucket) {
+        // A node probes its store with a burst that does not shrink with the size of the run.
+        gateway.limitPrefixes(Integer.MAX_VALUE);
+        minio.createBucket(bucket);
+        try {
+            Path catalog = Files.writeString(
+                    dir.resolve("catalog.properties"),
+                    "type=jdbc\nuri=" + catalogUri() + "\nwarehouse=s3://" + LAKE + "\n");
+            cluster.store(addressOf(bucket).toString())
+                    .catalog(CATALOG, catalog)
+                    .environment(minio.environment())
+                    .environment(Map.of("AWS_ENDPOINT_URL", gateway.endpoint().toString()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return addressOf(LAKE);
+    }
+
+    Path folderOf(String bucket) {
+        return dir.resolve("data").resolve(bucket);
+    }
+
+    @Override
+    public void close() {
+        gateway.close();
+        lake.close();
+        stopMinio();
+    }
+
+    private synchronized void stopMinio() {
+        minio.close();
+        if (!keep) {
+            FileUtils.deleteQuietly(dir.toFile());
+        }
+    }
+}

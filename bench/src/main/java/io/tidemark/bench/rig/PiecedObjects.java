@@ -1,0 +1,97 @@
+package io.tidemark.bench.rig;
+
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.ByteRange;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+
+/** Objects of one bucket that readers see whole, though they are stored in pieces, of which some are shared. */
+final class PiecedObjects {
+    private static final int READ_BYTES = 8 << 20;
+    private static final Pattern LISTED = Pattern.compile("(<Key>([^<]*)</Key>.*?<Size>)[0-9]+");
+
+    private record Pieced(String etag, List<Slice> pieces) {
+        long size() {
+            return pieces.stream().mapToLong(Slice::length).sum();
+        }
+    }
+
+    private final String root;
+    private final ObjectStore store;
+    private final Map<String, Pieced> objects = new ConcurrentHashMap<>();
+
+    PiecedObjects(String bucket, ObjectStore store) {
+        this.root = "/" + bucket + "/";
+        this.store = store;
+    }
+
+    void put(String key, byte[] own, List<Slice> pieces) {
+        store.put(key, own);
+        objects.put(root + key, new Pieced(store.stat(key).orElseThrow().etag(), List.copyOf(pieces)));
+    }
+
+    void delete(List<String> keys) {
+        store.delete(keys);
+        keys.forEach(key -> objects.remove(root + key));
+    }
+
+    /** Mends a page of a listing. */
+    String withWholeSizes(String page) {
+        return LISTED.matcher(page)
+                .replaceAll(entry -> Matcher.quoteReplacement(
+                        objects.get(root + entry.group(2)) instanceof Pieced object
+                                ? entry.group(1) + object.size()
+                                : entry.group()));
+    }
+
+    /** Answers a GET or a HEAD. Returns false if it is for MinIO to answer, or to refuse. */
+    boolean serve(Request request, Response response, OutputStream body) throws IOException {
+        Pieced object = objects.get(request.getHttpURI().getPath());
+        if (object == null) {
+            return false;
+        }
+        ByteRange range = new ByteRange(0, object.size() - 1);
+        List<String> asked = request.getHeaders().getValuesList(HttpHeader.RANGE);
+        if (!asked.isEmpty()) {
+            List<ByteRange> ranges = ByteRange.parse(asked, object.size());
+            if (ranges.isEmpty()) {
+                return false;
+            }
+            range = ranges.getFirst();
+            response.setStatus(HttpStatus.PARTIAL_CONTENT_206);
+            response.getHeaders().put(HttpHeader.CONTENT_RANGE, range.toHeaderValue(object.size()));
+        }
+        response.getHeaders().put(HttpHeader.ETAG, '"' + object.etag() + '"');
+        response.getHeaders().put(HttpHeader.CONTENT_LENGTH, range.getLength());
+        if (request.getMethod().equals("GET")) {
+            try {
+                copy(object, range, body);
+            } catch (TidemarkException deletedOrStopping) {
+                throw new IOException(deletedOrStopping);
+            }
+        }
+        return true;
+    }
+
+    private void copy(Pieced object, ByteRange range, OutputStream body) throws IOException {
+        long start = 0;
+        for (Slice piece : object.pieces()) {
+            long end = Math.min(piece.length(), range.last() + 1 - start);
+            for (long at = Math.max(0, range.first() - start); at < end; at += READ_BYTES) {
+                body.write(store.read(piece.slice(at, Math.min(READ_BYTES, end - at))));
+            }
+            start += piece.length();
+        }
+    }
+}

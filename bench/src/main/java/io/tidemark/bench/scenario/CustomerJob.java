@@ -1,0 +1,360 @@
+package io.tidemark.bench.scenario;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.bench.lake.Lake;
+import io.tidemark.bench.lake.SourceTable;
+import io.tidemark.bench.measure.Latency;
+import io.tidemark.bench.measure.Window;
+import io.tidemark.bench.model.Judge;
+import io.tidemark.bench.model.Ledger;
+import io.tidemark.bench.rig.ImitatedS3;
+import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.scenario.CustomerMeter.Step;
+import io.tidemark.bench.traffic.IndexKind;
+import io.tidemark.bench.traffic.Ingest;
+import io.tidemark.bench.traffic.Lookups;
+import io.tidemark.bench.workload.Workload;
+import io.tidemark.client.Table;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The main job on the customer's table, once, on a fresh cluster: the take-in, both builds, lookups, and every check. */
+public final class CustomerJob implements AutoCloseable {
+    private static final List<IndexKind> BOTH = List.of(IndexKind.KEY, IndexKind.POSTCODE);
+    private static final Duration PATIENCE = Duration.ofMinutes(15);
+    /** A read waits no longer than this for a follower. */
+    private static final Duration LONGEST_CATCH_UP = Duration.ofSeconds(10);
+
+    private static final int COLD_LOOKUPS = 10;
+    private static final int KEYS_PER_SECOND = 10;
+    private static final int POSTCODES_PER_SECOND = 1;
+    /** An analyst's page. Each row lies in another file, and costs requests of its own. */
+    private static final int ROWS_OF_A_POSTCODE = 100;
+
+    public enum Way {
+        FOLLOW,
+        IMPORT
+    }
+
+    /**
+     * @param retention of the table
+     * @param sourceRetention of a source's snapshots. Those of the first half of its head start stand for old ones, and go at once.
+     * @param upkeep the pause between two rounds of a source's expiry and compaction
+     * @param headStart how long a source's writers have run when the following begins
+     * @param lookups how long lookups go on, and writers with them, when both indexes are ready
+     * @param mostIngest writers stop after this even if the job has not ended, so that the disk does not fill
+     */
+    public record Times(
+            Duration retention,
+            Duration sourceRetention,
+            Duration upkeep,
+            Duration headStart,
+            Duration lookups,
+            Duration mostIngest) {}
+
+    /**
+     * @param retried how often the client gave up, so that its writer had to call again
+     * @param outlastedTheJob false if the writers had to stop first, which made the rest of the job easier
+     */
+    public record Commits(
+            int due,
+            int passed,
+            int retried,
+            boolean outlastedTheJob,
+            CommitLatency duringJobMs,
+            CommitLatency whenReadyMs) {}
+
+    /** @param coldMs the first ten, one after the other, or as many as there was time for */
+    public record Asked(IndexKind index, double firstMs, Latency coldMs, Latency laterMs, Lookups.Totals totals) {}
+
+    /**
+     * @param lagSeconds how far the table was behind when its indexes were ready
+     * @param catchUpSeconds from the last commit until a fresh read was answered
+     */
+    public record Source(int compactions, long expiredSnapshots, double lagSeconds, double catchUpSeconds) {}
+
+    /** @param job from the start of the take-in until both indexes are ready */
+    public record Result(
+            Step takeIn,
+            Step builds,
+            Step job,
+            double longestLockMs,
+            Commits commits,
+            @Nullable Source source,
+            List<Asked> lookups,
+            List<JsonNode> verified,
+            Judge.Verdict checked,
+            JsonNode tableAtEnd) {
+        /** No answer was wrong, and no commit failed. */
+        public boolean ok() {
+            return checked.faults() == checked.failedLookups() && commits.passed() == commits.due();
+        }
+
+        /** What is right, but not good enough. */
+        @JsonProperty
+        public List<String> missed() {
+            List<String> missed = new ArrayList<>();
+            if (job.percentRead() >= 1) {
+                missed.add("the job read 1% of the table or more");
+            }
+            if (!commits.outlastedTheJob()) {
+                missed.add("the writers had to stop before the job ended");
+            }
+            if (checked.failedLookups() > 0) {
+                missed.add(checked.failedLookups() + " lookups got an error");
+            }
+            if (source != null && source.catchUpSeconds() > LONGEST_CATCH_UP.toSeconds()) {
+                missed.add("the table was " + Math.round(source.catchUpSeconds()) + " s of work behind its source");
+            }
+            return missed;
+        }
+
+        public List<String> describe() {
+            Latency writes = commits.duringJobMs().write();
+            return List.of(
+                    describe("take-in", takeIn),
+                    describe("builds", builds),
+                    describe("both", job),
+                    String.format(
+                            Locale.ROOT,
+                            "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d",
+                            commits.passed(),
+                            commits.due(),
+                            writes.p50(),
+                            writes.p99(),
+                            writes.count()),
+                    describe(lookups.getFirst()),
+                    describe(lookups.getLast()),
+                    "checked  " + checked.answers() + " answers and both indexes: "
+                            + (checked.faults() - checked.failedLookups()) + " faults",
+                    "missed   " + (missed().isEmpty() ? "nothing" : String.join("; ", missed())));
+        }
+
+        private static String describe(String name, Step step) {
+            return String.format(
+                    Locale.ROOT,
+                    "%-8s %.1f s, %.1f core-seconds, %.3f%% of the table read (%.3f%% with later files), %.1f requests a file",
+                    name,
+                    step.seconds(),
+                    step.nodes().coreSeconds(),
+                    step.percentRead(),
+                    step.percentReadWithLaterFiles(),
+                    step.requestsPerFile());
+        }
+
+        private static String describe(Asked asked) {
+            return String.format(
+                    Locale.ROOT,
+                    "%-8s the first lookup %.0f ms, cold p50 %.0f ms, later p50 %.0f ms and p99 %.0f ms",
+                    asked.index().indexName(),
+                    asked.firstMs(),
+                    asked.coldMs().p50(),
+                    asked.laterMs().p50(),
+                    asked.laterMs().p99());
+        }
+    }
+
+    private final Rig rig;
+    private final Scheduler scheduler;
+    private final ImitatedS3 s3;
+    private final Lake lake;
+    private final Workload workload;
+    private final Times times;
+    private final Trial.Settings settings;
+    private final CompletableFuture<Boolean> stopping = new CompletableFuture<>();
+    private final Deque<Runnable> writers = new ArrayDeque<>();
+    private @Nullable SourceTable source;
+
+    public CustomerJob(Rig rig, ImitatedS3 s3, Lake lake, Workload workload, Times times) {
+        this.rig = rig;
+        this.scheduler = rig.scheduler();
+        this.s3 = s3;
+        this.lake = lake;
+        this.workload = workload;
+        this.times = times;
+        this.settings = new Trial.Settings(times.retention(), Duration.ZERO, ROWS_OF_A_POSTCODE);
+    }
+
+    public Result run(Way way) {
+        Supplier<Trial.Opening> takeIn = way == Way.FOLLOW ? prepareToFollow() : prepareToImport();
+        long start = System.nanoTime();
+        CustomerMeter meter = new CustomerMeter(rig, s3, lake);
+        Trial trial = new Trial(rig, workload, settings, takeIn.get());
+        Step takenIn = meter.read();
+        CustomerMeter buildMeter = new CustomerMeter(rig, s3, lake);
+        IndexBuild.Result built = new IndexBuild(trial, BOTH, 0).awaitReady();
+        Step builds = buildMeter.read();
+        Step job = meter.read();
+        Window duringJob = Window.since(start);
+        boolean outlasted = !stopping.isDone();
+
+        double lag = trial.get("").at("/follows/lag_seconds").asDouble();
+        CompletableFuture<Boolean> enough = new CompletableFuture<>();
+        CompletableFuture<List<Asked>> asking =
+                scheduler.fork(() -> scheduler.map(BOTH, BOTH.size(), kind -> ask(trial, kind, enough)));
+        Window whenReady = trial.idle(times.lookups());
+        enough.complete(true);
+        stopWriters();
+        rig.console().say("The writers have stopped");
+        double catchUp = awaitFresh(trial);
+        List<Asked> lookups = scheduler.await(asking);
+        trial.drain(BOTH);
+        List<JsonNode> verified = scheduler.map(BOTH, BOTH.size(), trial::verify);
+        Judge.Verdict verdict = trial.verdict(verified.stream()
+                .map(result -> result.required("rows").asLong())
+                .toList());
+        Ingest ingest = trial.ingest();
+        return new Result(
+                takenIn,
+                builds,
+                job,
+                IndexBuild.longestLockMs(List.of(built)),
+                new Commits(
+                        ingest.begun(),
+                        trial.ledger().size(),
+                        ingest.retries(),
+                        outlasted,
+                        CommitLatency.within(ingest, List.of(duringJob)),
+                        CommitLatency.within(ingest, List.of(whenReady))),
+                source == null ? null : new Source(source.compactions(), source.expiredSnapshots(), lag, catchUp),
+                lookups,
+                verified,
+                verdict,
+                trial.summary(verdict).tableAtEnd());
+    }
+
+    @Override
+    public void close() {
+        stopWriters();
+        if (source != null) {
+            source.close();
+        }
+    }
+
+    private Supplier<Trial.Opening> prepareToImport() {
+        IntFunction<String> writeBatch = lake.sparkBatches(workload);
+        return () -> {
+            Trial.Opening opening =
+                    Trial.imported(rig, workload, settings, () -> rig.client().filesAt(lake.folderUri()), writeBatch);
+            startWriters(opening.ingest(), opening.judge());
+            return opening;
+        };
+    }
+
+    private Supplier<Trial.Opening> prepareToFollow() {
+        SourceTable followed = new SourceTable(lake, workload, ImitatedS3.CATALOG, s3.catalogUri());
+        source = followed;
+        Judge judge = Trial.judgeFor(rig);
+        Ledger ledger = new Ledger(SourceTable.FIRST_INSTANT);
+        Ingest ingest = new Ingest(scheduler, followed, workload, ledger);
+        if (workload.traffic().writers() > 0) {
+            CompletableFuture<?> upkeep = scheduler.start(() -> keepUp(followed));
+            startWriters(ingest, judge);
+            writers.add(() -> scheduler.await(upkeep));
+            scheduler.sleep(times.headStart());
+        }
+        return () -> {
+            long start = System.nanoTime();
+            Table table = rig.client().follow("shipments", ImitatedS3.CATALOG, followed.name(), times.retention());
+            double seconds = Window.since(start).seconds();
+            rig.console().say("Began to follow %s in %.1f s", followed.name(), seconds);
+            return new Trial.Opening(
+                    table,
+                    seconds,
+                    followed.instants(Collections.min(List.of(times.retention(), times.sourceRetention()))),
+                    ledger,
+                    ingest,
+                    judge);
+        };
+    }
+
+    private void keepUp(SourceTable followed) {
+        long oldUntil = scheduler.nowMillis() + times.headStart().dividedBy(2).toMillis();
+        while (!scheduler.awaitDone(stopping, times.upkeep())) {
+            followed.expireBefore(Math.max(
+                    oldUntil, scheduler.nowMillis() - times.sourceRetention().toMillis()));
+            followed.compact();
+        }
+    }
+
+    private void startWriters(Ingest ingest, Judge judge) {
+        if (workload.traffic().writers() > 0) {
+            ingest.start(judge, workload.traffic()::due);
+            writers.add(ingest::stop);
+            var unused = scheduler.start(() -> {
+                if (!scheduler.awaitDone(stopping, times.mostIngest())) {
+                    stopping.complete(true);
+                    ingest.stop();
+                }
+            });
+        }
+    }
+
+    private void stopWriters() {
+        stopping.complete(true);
+        while (!writers.isEmpty()) {
+            writers.remove().run();
+        }
+    }
+
+    private Asked ask(Trial trial, IndexKind kind, CompletableFuture<?> enough) {
+        Lookups lookups = trial.lookups(kind);
+        long start = System.nanoTime();
+        askOnce(trial, lookups, kind);
+        double firstMs = Window.since(start).seconds() * 1000;
+        for (int i = 1; i < COLD_LOOKUPS && !enough.isDone(); i++) {
+            askOnce(trial, lookups, kind);
+        }
+        Window cold = Window.since(start);
+        Runnable stop = lookups.start(
+                scheduler,
+                kind == IndexKind.KEY ? KEYS_PER_SECOND : POSTCODES_PER_SECOND,
+                () -> trial.questions().next(kind),
+                trial.questions());
+        scheduler.await(enough);
+        stop.run();
+        return new Asked(
+                kind,
+                firstMs,
+                lookups.latencies().within(cold),
+                lookups.latencies().within(Window.since(cold.toNanos())),
+                lookups.totals());
+    }
+
+    /** A follower refuses fresh reads while it is far behind. Returns the seconds until it answers one. */
+    private double awaitFresh(Trial trial) {
+        long start = System.nanoTime();
+        while (true) {
+            try {
+                trial.lookups(IndexKind.KEY).ask(trial.questions().uniformKey(), OptionalLong.empty(), start);
+                return Window.since(start).seconds();
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || scheduler.since(start).compareTo(PATIENCE) > 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static void askOnce(Trial trial, Lookups lookups, IndexKind kind) {
+        try {
+            lookups.ask(trial.questions().next(kind), OptionalLong.empty(), System.nanoTime());
+        } catch (TidemarkException e) {
+            trial.judge().lookupFailed(e);
+        }
+    }
+}
