@@ -869,15 +869,27 @@ class FollowTest {
         append(10, 20, "");
         cluster.client.follow(name, "rest", "db." + name, null);
         assertThat(planForPyIceberg()).contains("\"partition\":[\"\"]").doesNotContain("[null]");
+        for (String takesEmptyTextForAValue : List.of("PyIceberg 0.12.0", "PyIceberg 2.0.0", "another")) {
+            assertThat(planFor(takesEmptyTextForAValue))
+                    .containsOnlyOnce("\"partition\":[\"\"]")
+                    .containsOnlyOnce("\"partition\":[]");
+        }
         addMigrated(7, "region=");
         assertThat(planForPyIceberg()).contains("would misread region=");
+        assertThat(planFor("PyIceberg 2.0.0")).contains("would misread region=");
+        assertThat(planFor("another")).contains("would misread region=");
+        assertThat(planFor("PyIceberg 0.12.0")).contains("completed");
     }
 
     private String planForPyIceberg() throws Exception {
+        return planFor("PyIceberg 0.11.1");
+    }
+
+    private String planFor(String release) throws Exception {
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpRequest request = HttpRequest.newBuilder(
                             URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
-                    .header("X-Client-Version", "PyIceberg 0.11.1")
+                    .header("X-Client-Version", release)
                     .header("Content-Type", "application/json")
                     .POST(HttpRequest.BodyPublishers.ofString("{}"))
                     .build();

@@ -2,6 +2,7 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Matches;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -10,8 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Where a filter's rows can be.
@@ -53,23 +57,27 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
 
     /** In id order. If the matches are few, it leaves out the files in which all are dead. */
     public Set<Long> filesWithLiveMatches(TableReader reader, long at) {
-        if (rows() > FEW_ROWS) {
-            return files;
-        }
-        Set<Long> live = new TreeSet<>();
+        return rows() > FEW_ROWS
+                ? files
+                : livePositions(reader, at).map(SortedMap::keySet).orElse(files);
+    }
+
+    /** By file id, for a selection whose rows are counted. Empty if an index was dropped meanwhile. */
+    Optional<SortedMap<Long, RoaringBitmap>> livePositions(TableReader reader, long at) {
+        SortedMap<Long, RoaringBitmap> live = new TreeMap<>();
         for (Matches matches : cheapest().orElseThrow()) {
             try (Answer answer =
                     lookUp(reader, matches, ReadOptions.LATEST.withAt(at).withAddresses())) {
-                answer.forEachRemaining(_ -> live.add(answer.lastFileId()));
+                answer.forEachRemaining(_ -> live.computeIfAbsent(answer.lastFileId(), _ -> new RoaringBitmap())
+                        .add(Address.position(answer.lastAddress())));
             } catch (TidemarkException e) {
-                // The index was dropped meanwhile. The plan is right without it.
                 if (e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY) {
-                    return files;
+                    return Optional.empty();
                 }
                 throw e;
             }
         }
-        return live;
+        return Optional.of(live);
     }
 
     Optional<List<Matches>> cheapest() {

@@ -38,9 +38,4 @@ public final class IcebergPaths {
         }
         return Locations.withPlainScheme(path);
     }
-
-    /** Whoever reads a source on S3 may have no way to our folder, and the other way round. */
-    public static boolean isLocal(String path) {
-        return Locations.isFileUri(toUri(path));
-    }
 }

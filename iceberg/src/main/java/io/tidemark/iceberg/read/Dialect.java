@@ -2,7 +2,6 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -115,13 +114,8 @@ public enum Dialect {
      * The filter that the client is to apply. Java skips row groups by comparing UUIDs as signed numbers and telling -0
      * from 0. It skips nothing for a column inside a transform.
      */
-    JsonNode residual(ClientSchemas schemas, JsonNode request) {
-        if (!request.hasNonNull("filter")) {
-            return BooleanNode.TRUE;
-        }
-        return this != JAVA
-                ? request.get("filter")
-                : new PlanRequest(request).filterWrapping(name -> unsafeToSkipBy(schemas, name));
+    JsonNode residual(ClientSchemas schemas, JsonNode filter) {
+        return this == JAVA ? PlanRequest.wrapping(filter, name -> unsafeToSkipBy(schemas, name)) : filter;
     }
 
     /** Arrow takes a row group with the bounds -0 and 0 for one of only -0, and tells the two apart in a list. */

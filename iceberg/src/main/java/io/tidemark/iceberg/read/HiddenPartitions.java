@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.read;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Set;
@@ -125,13 +124,6 @@ record HiddenPartitions(
                         || isNonFinite(value)
                         || PlannedPartition.isOfAnotherType(
                                 value, spec.partitionType().fields().get(place)));
-    }
-
-    JsonNode describe(ContentFile<?> file, JsonNode json) {
-        if (has(file)) {
-            ((ObjectNode) json).put("spec-id", SPEC_ID).putArray("partition");
-        }
-        return json;
     }
 
     /** Whether the name meant a column or a type then that it does not mean today. */

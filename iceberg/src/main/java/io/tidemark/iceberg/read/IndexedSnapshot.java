@@ -2,9 +2,12 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.plan.Plan;
+import io.tidemark.engine.plan.Planner;
 import io.tidemark.engine.plan.RowFiles;
-import io.tidemark.engine.plan.Selection;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -22,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,25 +54,25 @@ final class IndexedSnapshot {
 
     private final Planning planning;
     private final IcebergSources sources;
-    private final CatalogTable table;
-    private final long at;
+    private final TableState state;
     private final Query query;
     /** How many entries the snapshot has of each location. */
     private final Map<String, Integer> mirrored;
 
     private final Map<String, String> locationsByPath = new HashMap<>();
-    private Selection selection = Selection.ofFiles(Set.of());
-    private Set<String> locations = Set.of();
+    private Plan plan;
+    private Set<String> locations;
 
-    private IndexedSnapshot(Planning planning, IcebergSources sources, CatalogTable table, long at, Query query) {
+    private IndexedSnapshot(
+            Planning planning, IcebergSources sources, TableState state, long at, Query query, Plan plan) {
         this.planning = planning;
         this.sources = sources;
-        this.table = table;
-        this.at = at;
+        this.state = state;
         this.query = query;
-        this.mirrored = table.state()
-                .filesAt(at)
-                .collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
+        this.mirrored =
+                state.filesAt(at).collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
+        this.plan = plan;
+        this.locations = locationsOf(plan.candidates().stream());
     }
 
     /** With no index for the filter, or no instant for the snapshot, it is empty and the plan is the source's own. */
@@ -87,15 +89,13 @@ final class IndexedSnapshot {
             if (!now.id().equals(state.id())) {
                 return Optional.empty();
             }
-            now.checkReadable(at);
-            CatalogTable table = new CatalogTable(
-                    now,
-                    server.reader(state),
+            Filter filter = Filters.of(
+                    query.certain(),
                     new IcebergView(indexedAs(query.names(), now), Map.of()),
-                    now.snapshots());
-            IndexedSnapshot indexed = new IndexedSnapshot(planning, sources, table, at, query);
-            return Optional.ofNullable(indexed.selector().select(query.certain(), null))
-                    .map(indexed::narrowTo);
+                    new PlanRequest(query.request()).caseSensitive());
+            return Optional.of(new Planner(server.reader(state), now, at).plan(filter))
+                    .filter(Plan::narrows)
+                    .map(plan -> new IndexedSnapshot(planning, sources, now, at, query, plan));
         } catch (TidemarkException unusable) {
             return Optional.empty();
         }
@@ -118,27 +118,16 @@ final class IndexedSnapshot {
         return mirrored.getOrDefault(location, 0) > 1;
     }
 
-    /** Takes in the source's own plan. A value that was too common to count may be rare in the files that are left. */
+    /** Takes in the source's own plan. */
     void keepOnly(List<DataFile> files) {
         Set<String> planned = files.stream().map(this::locationOf).collect(Collectors.toSet());
-        Selection left = Selection.ofFiles(selection.files().stream()
-                .filter(id -> planned.contains(locationOf(id)))
-                .collect(Collectors.toCollection(TreeSet::new)));
-        boolean again = selection.rows() > RowFiles.MOST_ROWS
-                && left.files().size() < selection.files().size();
-        narrowTo(selection.and(left));
-        try {
-            if (again) {
-                narrowTo(Objects.requireNonNull(selector().select(query.certain(), left)));
-            }
-        } catch (TidemarkException unusable) {
-            // The plan is right as it is.
-        }
+        plan = plan.among(id -> planned.contains(locationOf(id)));
+        locations = locationsOf(plan.candidates().stream());
     }
 
     void dropDeadMatches() {
         try {
-            narrowTo(Selection.ofFiles(selection.filesWithLiveMatches(table.reader(), at)));
+            locations = locationsOf(plan.files().stream().map(file -> file.id()));
         } catch (TidemarkException unusable) {
             // The plan is right with those files too.
         }
@@ -152,21 +141,15 @@ final class IndexedSnapshot {
         if (rowFiles == null
                 || planned.stream().anyMatch(this::isUnknown)
                 || locations.stream().anyMatch(this::isListedTwice)
-                || isLocal(metadata.location())
-                        != isLocal(pathOf(table.state().paths().plans()))) {
+                || !reachesOurFiles(planning.context(), state, metadata)) {
             return Optional.empty();
         }
         Map<String, DataFile> files = new HashMap<>();
         planned.forEach(file -> files.put(locationOf(file), file));
 
         return NeededColumns.of(
-                        query.request(),
-                        query.filter(),
-                        schemasSince(metadata, query.snapshotId()),
-                        table.state().schema())
-                .flatMap(columns -> rowFiles.write(
-                        new RowFiles.Request(table.reader(), table.state(), at, selection, columns),
-                        leaders(metadata, files, columns)))
+                        query.request(), query.filter(), schemasSince(metadata, query.snapshotId()), state.schema())
+                .flatMap(columns -> plan.rows(rowFiles, columns, leaders(metadata, files, columns)))
                 .map(written -> written.entrySet().stream()
                         .map(file -> new Copy(describe(metadata, file.getKey(), file.getValue()), file.getValue()))
                         .toList());
@@ -212,18 +195,12 @@ final class IndexedSnapshot {
                 .build();
     }
 
-    private FileSelector selector() {
-        return new FileSelector(table, at, new PlanRequest(query.request()).caseSensitive());
-    }
-
-    private IndexedSnapshot narrowTo(Selection narrower) {
-        selection = narrower;
-        locations = narrower.files().stream().map(this::locationOf).collect(Collectors.toSet());
-        return this;
+    private Set<String> locationsOf(Stream<Long> ids) {
+        return ids.map(this::locationOf).collect(Collectors.toSet());
     }
 
     private String locationOf(long id) {
-        return Objects.requireNonNull(table.state().file(id)).source().location();
+        return Objects.requireNonNull(state.file(id)).source().location();
     }
 
     /** To follow a path's links takes longer than all else that a plan does for a file, and a location has none. */
@@ -239,6 +216,11 @@ final class IndexedSnapshot {
     }
 
     /** Whoever reads a source on S3 may have no way to our folder, and the other way round. */
+    static boolean reachesOurFiles(NodeContext context, TableState state, TableMetadata metadata) {
+        return isLocal(metadata.location())
+                == isLocal(IcebergPaths.of(context.store(), state.paths().plans()));
+    }
+
     private static boolean isLocal(String path) {
         return Locations.isFileUri(IcebergPaths.toUri(path));
     }

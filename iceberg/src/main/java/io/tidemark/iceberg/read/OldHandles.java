@@ -1,7 +1,6 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.CacheKey;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.format.part.TablePaths;
@@ -14,7 +13,7 @@ import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.PartitionSpec;
+import java.util.Optional;
 
 /**
  * PyIceberg's request for a plan names neither a snapshot nor the table's id. So its handle of a dropped table would read
@@ -26,10 +25,10 @@ record OldHandles(NodeContext context, TableState state) {
 
     private record HadForerunner(TablePaths origin) implements CacheKey {}
 
-    /** @param specId that of a spec with no fields */
-    void stop(JsonNode request, ObjectNode plan, String tableUuid, int specId) {
-        if (request.hasNonNull("snapshot-id") || !hadForerunner()) {
-            return;
+    /** Empty if every handle that can have sent the request is of this table. */
+    Optional<org.apache.iceberg.DataFile> stopFor(Dialect dialect, JsonNode request, String tableUuid) {
+        if (!dialect.mayBePython() || request.hasNonNull("snapshot-id") || !hadForerunner()) {
+            return Optional.empty();
         }
         String name = PythonMetadata.identityOf(tableUuid);
         Schema schema = new Schema(List.of(), List.of());
@@ -37,11 +36,7 @@ record OldHandles(NodeContext context, TableState state) {
         var file = new MetadataFolder(
                         context.store(), context.cache(), state.paths().iceberg(), new IcebergView(schema, Map.of()))
                 .emptyFile(name, List.of(new Column(NO_FIELD_ID, name, Type.Primitive.LONG, false)));
-        ObjectNode described = (ObjectNode) Dialect.PYICEBERG.toJson(file, PartitionSpec.unpartitioned());
-        ObjectNode task = plan.withArray("file-scan-tasks").insertObject(0);
-        task.set("data-file", described.put("spec-id", specId));
-        // A count opens a file only if its task has a filter.
-        task.put("residual-filter", false);
+        return Optional.of(file);
     }
 
     private boolean hadForerunner() {

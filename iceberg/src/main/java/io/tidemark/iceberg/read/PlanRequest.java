@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.Json;
@@ -8,9 +9,19 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
 
 /** Which columns a request for a plan uses. */
 record PlanRequest(JsonNode json) {
+    JsonNode filter() {
+        return json.hasNonNull("filter") ? json.get("filter") : BooleanNode.TRUE;
+    }
+
+    Expression expression() {
+        return Json.read("filter", () -> ExpressionParser.fromJson(filter()));
+    }
+
     boolean selects(String column) {
         return !json.hasNonNull("select")
                 || json.get("select")
@@ -79,8 +90,8 @@ record PlanRequest(JsonNode json) {
     }
 
     /** The filter, with each of the chosen columns inside an identity transform. */
-    JsonNode filterWrapping(Predicate<String> chosen) {
-        JsonNode filter = json.path("filter").deepCopy();
+    static JsonNode wrapping(JsonNode sent, Predicate<String> chosen) {
+        JsonNode filter = sent.deepCopy();
         for (JsonNode predicate : filter.findParents("term")) {
             JsonNode term = predicate.get("term");
             if (term.isTextual() && chosen.test(term.asText())) {

@@ -1,7 +1,8 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.engine.plan.FileStatistics;
+import io.tidemark.engine.plan.Planner;
+import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.Json;
 import java.util.Collection;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.apache.iceberg.expressions.UnboundPredicate;
  * What is left of a filter for each file. Where a file's statistics prove a bound, only the test for null remains. Iceberg Java
  * would otherwise sort the column's dictionary to check it, which takes longer than reading the column.
  */
-record Residuals(CatalogTable table, Collection<Long> files) {
+record Residuals(Planner planner, IcebergView view, Collection<Long> files) {
     private static final Set<String> BOUNDS = Set.of("lt", "lt-eq", "gt", "gt-eq");
 
     /** By file id. */
@@ -36,12 +37,8 @@ record Residuals(CatalogTable table, Collection<Long> files) {
         // A column filter matches too much for floats, but their statistics are never trusted.
         // A name in another letter case proves nothing, so the request's own rule for it is not needed.
         return Json.read("filter", () -> ExpressionParser.fromJson(bound)) instanceof UnboundPredicate<?> predicate
-                ? ColumnFilter.of(predicate, table.iceberg(), true)
-                        .map(condition -> new FileStatistics(table.reader(), table.state())
-                                .within(
-                                        files,
-                                        condition.column(),
-                                        IndexProbe.rangesOf(condition).getFirst()))
+                ? Filters.onColumn(predicate, view, true)
+                        .map(condition -> planner.proving(condition, files))
                         .orElse(Set.of())
                 : Set.of();
     }

@@ -71,10 +71,10 @@ record SourceFilter(
         return rewrite(certain, predicate -> {
             Type type = typeOf(predicate);
             if (type == null || predicate.literals() == null || !isMisjudged(type)) {
-                return ColumnFilter.trusted(predicate, planned, caseSensitive);
+                return Filters.trusted(predicate, planned, caseSensitive);
             }
             return isFloating(type)
-                    ? rewrite(withZerosAndNan(predicate), each -> ColumnFilter.trusted(each, planned, caseSensitive))
+                    ? rewrite(withZerosAndNan(predicate), each -> Filters.trusted(each, planned, caseSensitive))
                     : Expressions.alwaysTrue();
         });
     }
@@ -110,7 +110,7 @@ record SourceFilter(
             return forPruning(predicate);
         }
         if (EQUALITIES.contains(predicate.op())) {
-            return ColumnFilter.trusted(predicate, planned, caseSensitive);
+            return Filters.trusted(predicate, planned, caseSensitive);
         }
         refuseIfLeftToPartitions(
                 Stream.ofNullable(find(planned, predicate.ref().name())),

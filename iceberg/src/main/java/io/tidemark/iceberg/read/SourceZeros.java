@@ -10,7 +10,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.follow.IcebergSources;
-import io.tidemark.iceberg.read.FollowedTable.Planned;
+import io.tidemark.iceberg.read.FollowedScans.Planned;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;

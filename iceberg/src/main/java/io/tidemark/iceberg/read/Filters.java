@@ -1,6 +1,8 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.plan.ColumnFilter;
+import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RawText;
@@ -9,35 +11,39 @@ import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
 import java.util.List;
 import java.util.Optional;
+import org.apache.iceberg.expressions.And;
 import org.apache.iceberg.expressions.BoundPredicate;
 import org.apache.iceberg.expressions.BoundReference;
 import org.apache.iceberg.expressions.BoundTerm;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.Or;
 import org.apache.iceberg.expressions.UnboundPredicate;
 import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.Types.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A condition on one flat column that an index can answer. It matches every row that the client's own evaluation
- * would, and where engines disagree it matches more.
+ * Translates a client's filter for the planner. The result matches every row that the client's own evaluation would, and
+ * where engines disagree it matches more.
  */
-sealed interface ColumnFilter {
-    Column column();
+final class Filters {
+    private Filters() {}
 
-    record OneOf(Column column, List<Object> values) implements ColumnFilter {}
-
-    record Prefix(Column column, String start) implements ColumnFilter {}
-
-    record From(Column column, Object value, boolean inclusive) implements ColumnFilter {}
-
-    record To(Column column, Object value, boolean inclusive) implements ColumnFilter {}
-
-    record IsNull(Column column) implements ColumnFilter {}
+    static Filter of(Expression filter, IcebergView view, boolean caseSensitive) {
+        return switch (filter) {
+            case And and ->
+                new Filter.AllOf(List.of(of(and.left(), view, caseSensitive), of(and.right(), view, caseSensitive)));
+            case Or or ->
+                new Filter.AnyOf(List.of(of(or.left(), view, caseSensitive), of(or.right(), view, caseSensitive)));
+            case UnboundPredicate<?> predicate ->
+                onColumn(predicate, view, caseSensitive).map(Filter.class::cast).orElse(Filter.EVERY_ROW);
+            default -> filter.op() == Expression.Operation.FALSE ? Filter.NO_ROW : Filter.EVERY_ROW;
+        };
+    }
 
     /** Empty for a predicate that no index can be trusted with. */
-    static Optional<ColumnFilter> of(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
+    static Optional<ColumnFilter> onColumn(UnboundPredicate<?> unbound, IcebergView view, boolean caseSensitive) {
         if (!(bind(unbound, view.icebergSchema(), caseSensitive) instanceof BoundPredicate<?> predicate)
                 || !(predicate.term() instanceof BoundReference<?> reference)) {
             return Optional.empty();
@@ -118,7 +124,7 @@ sealed interface ColumnFilter {
             return null;
         }
         if (predicate.isUnaryPredicate()) {
-            return predicate.op() == Expression.Operation.IS_NULL ? new IsNull(column) : null;
+            return predicate.op() == Expression.Operation.IS_NULL ? new ColumnFilter.IsNull(column) : null;
         }
         if (predicate.isSetPredicate()) {
             List<Object> values = predicate.asSetPredicate().literalSet().stream()
@@ -126,7 +132,7 @@ sealed interface ColumnFilter {
                     .toList();
             boolean usable =
                     predicate.op() == Expression.Operation.IN && values.stream().allMatch(value -> fits(column, value));
-            return usable ? new OneOf(column, values) : null;
+            return usable ? new ColumnFilter.OneOf(column, values) : null;
         }
         Object value = IcebergSchemas.fromInternal(
                 column.type(), predicate.asLiteralPredicate().literal().value());
@@ -137,12 +143,12 @@ sealed interface ColumnFilter {
         boolean ordered = column.type() != Type.Primitive.UUID;
         boolean floating = IcebergSchemas.floating(column);
         return switch (predicate.op()) {
-            case EQ -> new OneOf(column, List.of(value));
-            case STARTS_WITH -> value instanceof String start ? new Prefix(column, start) : null;
-            case GT -> ordered ? new From(column, value, floating) : null;
-            case GT_EQ -> ordered ? new From(column, value, true) : null;
-            case LT -> ordered ? new To(column, value, floating) : null;
-            case LT_EQ -> ordered ? new To(column, value, true) : null;
+            case EQ -> new ColumnFilter.OneOf(column, List.of(value));
+            case STARTS_WITH -> value instanceof String start ? new ColumnFilter.Prefix(column, start) : null;
+            case GT -> ordered ? new ColumnFilter.From(column, value, floating) : null;
+            case GT_EQ -> ordered ? new ColumnFilter.From(column, value, true) : null;
+            case LT -> ordered ? new ColumnFilter.To(column, value, floating) : null;
+            case LT_EQ -> ordered ? new ColumnFilter.To(column, value, true) : null;
             default -> null;
         };
     }

@@ -1,4 +1,4 @@
-package io.tidemark.iceberg.read;
+package io.tidemark.engine.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tidemark.iceberg.read;
+package io.tidemark.engine.plan;
 
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.key.KeyEncoder;

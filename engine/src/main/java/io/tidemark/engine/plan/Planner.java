@@ -1,14 +1,15 @@
-package io.tidemark.iceberg.read;
+package io.tidemark.engine.plan;
 
+import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
-import io.tidemark.engine.plan.FileStatistics;
-import io.tidemark.engine.plan.RowFiles;
-import io.tidemark.engine.plan.Selection;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,44 +20,69 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.expressions.And;
-import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.Or;
-import org.apache.iceberg.expressions.UnboundPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the files that can hold a filter's rows, by the values in paths, then by statistics, then through the ready indexes. */
-final class FileSelector {
-
-    private final CatalogTable table;
+/**
+ * Plans a filter at one instant of an own or a followed table: by the values in paths, then by statistics, then through the
+ * ready indexes.
+ */
+public final class Planner {
+    private final TableReader reader;
+    private final TableState state;
     private final long at;
-    private final boolean caseSensitive;
 
-    FileSelector(CatalogTable table, long at, boolean caseSensitive) {
-
-        this.table = table;
+    public Planner(TableReader reader, TableState state, long at) {
+        state.checkReadable(at);
+        this.reader = reader;
+        this.state = state;
         this.at = at;
-        this.caseSensitive = caseSensitive;
     }
 
-    /** Narrows a selection down, where null stands for all files. Negations never do: engines differ on NaN and null. */
+    public Plan plan(Filter filter) {
+        return new Plan(this, filter, select(filter, null));
+    }
+
+    /** Those of the files in which each value is known to be null or to meet the condition, so that no row needs the test. */
+    public Set<Long> proving(ColumnFilter bound, Collection<Long> files) {
+        return new FileStatistics(reader, state)
+                .within(files, bound.column(), IndexProbe.rangesOf(bound).getFirst());
+    }
+
+    TableReader reader() {
+        return reader;
+    }
+
+    TableState state() {
+        return state;
+    }
+
+    long at() {
+        return at;
+    }
+
+    /** Narrows a selection down, where null stands for all files. */
     @Nullable
-    Selection select(Expression filter, @Nullable Selection among) {
-        if (filter.op() == Expression.Operation.FALSE) {
-            return Selection.ofFiles(Set.of());
+    Selection select(Filter filter, @Nullable Selection among) {
+        return filter instanceof Filter.AnyOf any
+                ? selectAny(any.alternatives(), among)
+                : selectAll(conjuncts(filter).toList(), among);
+    }
+
+    private @Nullable Selection selectAny(List<Filter> alternatives, @Nullable Selection among) {
+        Selection files = among == null ? null : Selection.ofFiles(among.files());
+        Selection any = Selection.ofFiles(Set.of());
+        for (Filter alternative : alternatives) {
+            if (!(select(alternative, files) instanceof Selection one)) {
+                return among;
+            }
+            any = any.or(one);
         }
-        if (filter instanceof Or or) {
-            Selection files = among == null ? null : Selection.ofFiles(among.files());
-            return select(or.left(), files) instanceof Selection left
-                            && select(or.right(), files) instanceof Selection right
-                    ? both(among, left.or(right))
-                    : among;
-        }
-        List<Expression> terms = conjuncts(filter).toList();
+        return both(among, any);
+    }
+
+    private @Nullable Selection selectAll(List<Filter> terms, @Nullable Selection among) {
         List<ColumnFilter> conditions = terms.stream()
-                .flatMap(term -> term instanceof UnboundPredicate<?> predicate
-                        ? ColumnFilter.of(predicate, table.iceberg(), caseSensitive).stream()
-                        : Stream.empty())
+                .flatMap(term -> term instanceof ColumnFilter condition ? Stream.of(condition) : Stream.empty())
                 .toList();
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
         Selection selection = byStatistics(conditions, probes, byPath(conditions, among));
@@ -65,8 +91,8 @@ final class FileSelector {
                 selection = byIndex(new Probe(probe.getKey(), probe.getValue().condition()), selection);
             }
         }
-        for (Expression term : terms) {
-            if (term instanceof Or && !isNarrow(selection)) {
+        for (Filter term : terms) {
+            if (term instanceof Filter.AnyOf && !isNarrow(selection)) {
                 selection = select(term, selection);
             }
         }
@@ -81,10 +107,10 @@ final class FileSelector {
     /** The most selective index first: equalities before ranges, and more columns before fewer. */
     private List<Map.Entry<Index, IndexProbe>> probes(List<ColumnFilter> conditions) {
         Set<ColumnFilter> answered = new HashSet<>();
-        Comparator<IndexProbe> selective = Comparator.comparing(FileSelector::isEquality)
+        Comparator<IndexProbe> selective = Comparator.comparing(Planner::isEquality)
                 .thenComparing(probe -> probe.answered().size())
                 .reversed();
-        return table.state().indexes().values().stream()
+        return state.indexes().values().stream()
                 .filter(Index::ready)
                 .flatMap(
                         index -> IndexProbe.of(index.spec(), conditions).map(probe -> Map.entry(index, probe)).stream())
@@ -100,13 +126,13 @@ final class FileSelector {
     private Selection byIndex(Probe probe, @Nullable Selection among) {
         return both(
                 among,
-                Selection.of(new MatchFinder(table.reader())
+                Selection.of(new MatchFinder(reader)
                         .find(
-                                table.state(),
+                                state,
                                 at,
                                 probe,
                                 id -> among == null || among.files().contains(id),
-                                RowFiles.limitsFor(table.reader().context(), table.state(), probe, among))));
+                                RowFiles.limitsFor(reader.context(), state, probe, among))));
     }
 
     /** A followed table's manifests have statistics already, and an equality on an index needs none. */
@@ -117,8 +143,8 @@ final class FileSelector {
             boolean indexed = probes.stream()
                     .map(Map.Entry::getValue)
                     .anyMatch(probe -> isEquality(probe) && probe.answered().contains(condition));
-            if (!indexed && table.state().following() == null && !(condition instanceof ColumnFilter.IsNull)) {
-                Set<Long> admitted = new FileStatistics(table.reader(), table.state())
+            if (!indexed && state.following() == null && !(condition instanceof ColumnFilter.IsNull)) {
+                Set<Long> admitted = new FileStatistics(reader, state)
                         .admitting(
                                 filesOf(selection).map(DataFile::id).toList(),
                                 condition.column(),
@@ -131,10 +157,14 @@ final class FileSelector {
 
     /** Leaves out the files whose path holds a value that the filter rules out. */
     private @Nullable Selection byPath(List<ColumnFilter> conditions, @Nullable Selection among) {
+        Set<Integer> inPaths = PathColumns.of(state.header().properties()).stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
         List<ColumnFilter> onPaths = conditions.stream()
-                .filter(condition -> table.iceberg().inPaths(condition.column()))
+                .filter(condition -> inPaths.contains(condition.column().id()))
                 .toList();
-        if (onPaths.isEmpty()) {
+        // A followed table's manifests have its partitions.
+        if (onPaths.isEmpty() || state.following() != null) {
             return among;
         }
         Map<Map<Integer, String>, Boolean> verdicts = new HashMap<>();
@@ -155,18 +185,17 @@ final class FileSelector {
 
     private Stream<DataFile> filesOf(@Nullable Selection selection) {
         return selection == null
-                ? table.state().filesAt(at)
-                : selection.files().stream()
-                        .map(id -> Objects.requireNonNull(table.state().file(id)));
+                ? state.filesAt(at)
+                : selection.files().stream().map(id -> Objects.requireNonNull(state.file(id)));
     }
 
     private static Selection both(@Nullable Selection first, Selection second) {
         return first == null ? second : second.and(first);
     }
 
-    private static Stream<Expression> conjuncts(Expression filter) {
-        return filter instanceof And and
-                ? Stream.concat(conjuncts(and.left()), conjuncts(and.right()))
+    private static Stream<Filter> conjuncts(Filter filter) {
+        return filter instanceof Filter.AllOf all
+                ? all.terms().stream().flatMap(Planner::conjuncts)
                 : Stream.of(filter);
     }
 }

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
-class ColumnFilterTest {
+class FiltersTest {
     private static final IcebergView VIEW = new IcebergView(
             Schemas.create(List.of(new ColumnDefinition("town", "string", false)), List.of()), Map.of());
 
@@ -23,7 +23,7 @@ class ColumnFilterTest {
                             Expressions.startsWith("town", town),
                             Expressions.lessThan("town", town),
                             Expressions.greaterThanOrEqual("town", town)))
-                    .allMatch(filter -> ColumnFilter.of(filter, VIEW, true).isPresent() == town.equals("Zürich"));
+                    .allMatch(filter -> Filters.onColumn(filter, VIEW, true).isPresent() == town.equals("Zürich"));
         }
     }
 }

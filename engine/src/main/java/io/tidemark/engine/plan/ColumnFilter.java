@@ -1,0 +1,19 @@
+package io.tidemark.engine.plan;
+
+import io.tidemark.format.schema.Column;
+import java.util.List;
+
+/** A condition on one flat column, in the order of its index keys. The column is known by its id. */
+public sealed interface ColumnFilter extends Filter {
+    Column column();
+
+    record OneOf(Column column, List<Object> values) implements ColumnFilter {}
+
+    record Prefix(Column column, String start) implements ColumnFilter {}
+
+    record From(Column column, Object value, boolean inclusive) implements ColumnFilter {}
+
+    record To(Column column, Object value, boolean inclusive) implements ColumnFilter {}
+
+    record IsNull(Column column) implements ColumnFilter {}
+}

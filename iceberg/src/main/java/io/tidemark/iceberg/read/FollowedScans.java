@@ -1,0 +1,380 @@
+package io.tidemark.iceberg.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * Plans a followed table. A plan is Iceberg's own, less the files in which an index finds no match, or else copies of the
+ * matching rows. Its snapshot may be one that the table does not have, so each page plans again.
+ */
+record FollowedScans(Planning planning, Server server, IcebergSources sources, TableState state, TableMetadata metadata)
+        implements ScanSource {
+    private static final int FILES_PER_PAGE = 20_000;
+
+    /** A plan of more claims its heap. */
+    private static final int FEW_FILES = 512;
+
+    private static final long BYTES_PER_LISTED_FILE = 800;
+    private static final long BYTES_PER_SENT_FILE = 2_500;
+
+    /** Marks a request that named no snapshot, whose client may have loaded the table at any time. */
+    private static final String ANY_SCHEMA = "any-schema";
+
+    /** @param copied it is one of the files of matching rows, which another request would not find again */
+    record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
+
+    /** @param stop reads data, so it is asked only for tasks that are sent */
+    private record Tasks(List<Planned> tasks, Supplier<FlinkStop> stop) {}
+
+    @Override
+    public int pageFiles() {
+        return FILES_PER_PAGE;
+    }
+
+    @Override
+    public PartitionSpec spec(int id) {
+        return metadata.spec(id);
+    }
+
+    @Override
+    public int specWithNoFields() {
+        return HiddenPartitions.specWithNoFields(metadata);
+    }
+
+    /** Only PyIceberg is sure to have a name mapping. */
+    @Override
+    public Optional<String> uuidFor(Dialect dialect) {
+        return Optional.of(Objects.requireNonNullElse(metadata.uuid(), ""))
+                .filter(_ ->
+                        dialect.isPython() && IndexedSnapshot.reachesOurFiles(planning.context(), state, metadata));
+    }
+
+    @Override
+    public Part plan(JsonNode request) {
+        refuseLineage(request);
+        ObjectNode token = request.isObject() ? request.deepCopy() : Json.object();
+        if (!request.hasNonNull("snapshot-id")) {
+            if (metadata.currentSnapshot() == null) {
+                return Whole.EMPTY;
+            }
+            token.put("snapshot-id", metadata.currentSnapshot().snapshotId()).put(ANY_SCHEMA, true);
+        }
+        return resume(token.put("share", 0).put("shares", 1));
+    }
+
+    /** Readers take this column from a file's sequence number, for which a plan has no place. */
+    private void refuseLineage(JsonNode request) {
+        String column = MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER.name();
+        if (FollowedTable.hasRowLineage(metadata)
+                && Stream.concat(
+                                request.path("select").valueStream(),
+                                request.path("filter").findValues("term").stream())
+                        .anyMatch(name -> name.asText().equalsIgnoreCase(column))) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot plan a scan of " + column + " on the server: the client would read it as"
+                            + " null. Read it through a catalog with warehouse=manifests, or from the source.");
+        }
+    }
+
+    /** A file's share depends on its path alone, since an index may become ready between two requests. */
+    @Override
+    public Part resume(ObjectNode token) {
+        long share = token.path("share").asLong();
+        long shares = token.path("shares").asLong();
+        if (shares < 1) {
+            throw ErrorCode.INVALID.error("Invalid plan task: it names no share");
+        }
+        Tasks found = tasks(token, path -> Math.floorMod(path.hashCode(), shares) == share);
+        return new Part() {
+            @Override
+            public int size() {
+                return shares > Integer.MAX_VALUE || found.tasks.stream().anyMatch(Planned::copied)
+                        ? 0
+                        : found.tasks.size();
+            }
+
+            @Override
+            public ObjectNode token(int part, int parts) {
+                return Json.object()
+                        .<ObjectNode>setAll(token)
+                        .put("share", share + part * shares)
+                        .put("shares", shares * parts);
+            }
+
+            @Override
+            public Page page() {
+                return pageOf(found, token);
+            }
+        };
+    }
+
+    private Page pageOf(Tasks found, JsonNode token) {
+        PlanRequest request = new PlanRequest(token);
+        HiddenPartitions hidden = hiddenFrom(token, found.tasks);
+        new MisreadPartitions(planning, sources, metadata, request, hidden)
+                .refuse(found.tasks.stream()
+                        .filter(task -> !task.copied())
+                        .map(Planned::file)
+                        .toList());
+        Map<DeleteFile, DeleteFile> bare = new IdentityHashMap<>();
+        return new Page(
+                found.tasks.stream()
+                        .map(task -> new Task(
+                                task.file(),
+                                task.deletes().stream()
+                                        .map(deletes -> bare.computeIfAbsent(deletes, DeleteFile::copyWithoutStats))
+                                        .toList(),
+                                request.filter()))
+                        .toList(),
+                found.stop.get(),
+                hidden::has);
+    }
+
+    private HiddenPartitions hiddenFrom(JsonNode token, List<Planned> tasks) {
+        return HiddenPartitions.of(
+                planning.dialect(),
+                metadata,
+                schemasOfClient(token, token.path("snapshot-id").asLong()),
+                !token.path(ANY_SCHEMA).asBoolean(),
+                new PlanRequest(token),
+                tasks.stream().flatMap(task -> task.deletes().stream()));
+    }
+
+    private Tasks tasks(JsonNode request, Predicate<String> inShare) {
+        long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
+        requireSnapshot(metadata, snapshotId);
+        try {
+            sources.requireSound(metadata, snapshotId, planning.context().cache());
+            return tasks(request, snapshotId, inShare);
+        } catch (MissingObjectException missing) {
+            // The source may have expired the snapshot, and deleted its manifests, since the look.
+            requireSnapshot(
+                    sources.metadata(Objects.requireNonNull(state.following()).source()), snapshotId);
+            throw missing;
+        }
+    }
+
+    private void requireSnapshot(TableMetadata seen, long snapshotId) {
+        if (seen.snapshot(snapshotId) == null) {
+            throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
+                    + "': it has expired or never existed");
+        }
+    }
+
+    private Tasks tasks(JsonNode request, long snapshotId, Predicate<String> inShare) {
+        boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
+        Expression sent = new PlanRequest(request).expression();
+        Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
+        TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
+                .caseSensitive(caseSensitive);
+        SourceFilter meant = new SourceFilter(
+                metadata,
+                schemasOfClient(request, snapshotId),
+                scan.schema(),
+                caseSensitive,
+                planning.dialect(),
+                hiddenFrom(request, List.of()).hasAll());
+        Expression certain = meant.certain(filter);
+        // The indexes get negations as they were sent, and narrow nothing by them: NOT (x > 5) may hold for NaN.
+        IndexedSnapshot indexed = isBoundAsNow() && !new PlanRequest(request).wantsDeadRows(scan.schema())
+                ? IndexedSnapshot.of(
+                                planning,
+                                sources,
+                                server,
+                                state,
+                                new IndexedSnapshot.Query(
+                                        request, snapshotId, scan.schema(), filter, meant.certain(sent)))
+                        .orElse(null)
+                : null;
+        Predicate<DataFile> inPartition = meant.ofPartitions(certain);
+        Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
+                && inPartition.test(task.file())
+                && (indexed == null || indexed.mayMatch(task.file()));
+        BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read(
+                "plan request",
+                () -> ofSource(
+                        planning.context(),
+                        request,
+                        scan,
+                        Expressions.and(meant.forPruning(certain), more),
+                        mayMatch,
+                        most));
+        List<Planned> tasks = withRoom(request, scan, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
+        SourceZeros zeros = new SourceZeros(
+                new DroppedZeros(planning.context(), planning.dialect(), forZeros(request)),
+                sources,
+                server,
+                state,
+                metadata,
+                scan);
+        if (indexed != null) {
+            List<DataFile> files = tasks.stream().map(Planned::file).toList();
+            indexed.keepOnly(files);
+            if (request.path("shares").asLong() == 1
+                    && indexed.copyRows(metadata, files).orElse(null) instanceof List<IndexedSnapshot.Copy> copies) {
+                return new Tasks(
+                        copies.stream()
+                                .map(copy -> new Planned(copy.file(), List.of(), true))
+                                .toList(),
+                        () -> zeros.checkCopies(copies));
+            }
+            indexed.dropDeadMatches();
+        }
+        return new Tasks(
+                tasks.stream().filter(mayMatch).toList(),
+                () -> zeros.checkFiles(more -> alsoMatching.apply(more, Integer.MAX_VALUE)));
+    }
+
+    /**
+     * With a snapshot it may be from Spark, whose releases before 4.1 name none and must not be refused either. But Java
+     * folds a {@link FlinkStop} away in a partition of its column, where only a refusal helps.
+     */
+    private JsonNode forZeros(JsonNode request) {
+        boolean folded = metadata.specs().stream()
+                .flatMap(spec -> spec.identitySourceIds().stream())
+                .map(id -> metadata.schema().findField(id))
+                .anyMatch(column -> column != null && SourceFilter.isFloating(column.type()));
+        return folded && request.path(ANY_SCHEMA).asBoolean()
+                ? request.<ObjectNode>deepCopy().without("snapshot-id")
+                : request;
+    }
+
+    /** A plan that proves large starts again once there is room for all that it may need, so that it holds nothing while it waits. */
+    private List<Planned> withRoom(JsonNode request, TableScan scan, IntFunction<List<Planned>> upTo) {
+        List<Planned> first = upTo.apply(FEW_FILES + 1);
+        if (first.size() <= FEW_FILES) {
+            return first;
+        }
+        long files = CachedManifests.filesOf(scan.snapshot(), sources.io())
+                / request.path("shares").asLong();
+        planning.memory().accept(files * BYTES_PER_LISTED_FILE + Math.min(files, FILES_PER_PAGE) * BYTES_PER_SENT_FILE);
+        return upTo.apply(Integer.MAX_VALUE);
+    }
+
+    /** After a change of the name mapping, the indexes hold other values until the table has caught up. */
+    private boolean isBoundAsNow() {
+        Following following = Objects.requireNonNull(state.following());
+        try {
+            return following.position() instanceof SourceSnapshot position
+                    && (position.id() == SourceSnapshot.NO_ID
+                            || sources.headOf(following.source(), metadata).bindsAsAt(position));
+        } catch (TidemarkException cannotBeFollowed) {
+            return false;
+        }
+    }
+
+    @Override
+    public ClientSchemas namesIn(JsonNode request) {
+        Snapshot named = request.hasNonNull("snapshot-id")
+                ? metadata.snapshot(request.get("snapshot-id").asLong())
+                : null;
+        return named == null || named.schemaId() == null
+                ? new ClientSchemas(metadata.schema(), metadata.schemas(), metadata.schema())
+                : new ClientSchemas(
+                        metadata.schema(),
+                        schemasOfClient(request, named.snapshotId()),
+                        metadata.schemasById().getOrDefault(named.schemaId(), metadata.schema()));
+    }
+
+    private List<org.apache.iceberg.Schema> schemasOfClient(JsonNode request, long snapshotId) {
+        return request.path(ANY_SCHEMA).asBoolean()
+                ? metadata.schemas()
+                : IndexedSnapshot.schemasSince(metadata, snapshotId);
+    }
+
+    private List<Planned> ofSource(
+            NodeContext context,
+            JsonNode request,
+            TableScan scan,
+            Expression filter,
+            Predicate<Planned> mayMatch,
+            int most) {
+        CachedManifests cached = new CachedManifests(context, state.paths(), metadata, sources.io());
+        TableScan filtered = scan.filter(filter);
+        if (request.hasNonNull("stats-fields")) {
+            filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
+        } else if (scan.schema().schemaId() == metadata.currentSchemaId() && cached.canPlan(scan.snapshot())) {
+            return cached.filesFor(scan.snapshot(), filter, scan.isCaseSensitive())
+                    .map(file -> new Planned(file, List.of(), false))
+                    .filter(mayMatch)
+                    .limit(most)
+                    .toList();
+        }
+        try (CloseableIterable<FileScanTask> planned = filtered.planFiles()) {
+            return StreamSupport.stream(planned.spliterator(), false)
+                    .map(task -> new Planned(task.file(), task.deletes(), false))
+                    .filter(mayMatch)
+                    .limit(most)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
+    private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
+        TableMetadata seen = metadata;
+        if (isReplaced(metadata.snapshot(snapshotId))) {
+            seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io());
+        } else if (!itsOwnSchema) {
+            seen = TableMetadata.buildFrom(metadata)
+                    .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
+                    .discardChanges()
+                    .build();
+        }
+        TableScan scan =
+                new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
+        // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
+        boolean current =
+                seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;
+        return current ? scan : scan.useSnapshot(snapshotId);
+    }
+
+    /** Whether a replacement has since retyped one of its columns, or left the table with no snapshot. */
+    private boolean isReplaced(Snapshot snapshot) {
+        return snapshot.schemaId() instanceof Integer id
+                && metadata.schemasById().get(id) instanceof org.apache.iceberg.Schema then
+                && (metadata.currentSnapshot() == null
+                        || TypeUtil.indexById(then.asStruct()).values().stream()
+                                .anyMatch(column -> HiddenPartitions.isRetyped(metadata, column)));
+    }
+}
