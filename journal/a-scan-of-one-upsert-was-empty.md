@@ -23,3 +23,5 @@ These ways to fail that scan were thought through from Iceberg's planner, and no
 | Listing a copy of the live rows as the added file | It would be right, but a load would rewrite a commit of any size, and erasure would have another holder. |
 
 **Test.** `IncrementalReadTest.aReaderThatStartsAtAnUpsertGetsItsRows`, and the keyed table with no manifests there. Both failed before the fix.
+
+**Later.** That gap was [removed](guards-for-iceberg-clients-failed-open.md).

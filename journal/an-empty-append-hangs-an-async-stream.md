@@ -10,3 +10,5 @@
 A file of no rows in that append might serve both. It was not tried.
 
 **Cost.** None, since nothing changed.
+
+**Later.** The hang was [removed](guards-for-iceberg-clients-failed-open.md).

@@ -19,3 +19,5 @@ Flink's deprecated source, with `table.exec.iceberg.use-flip27-source=false`, se
 A recording proxy showed that Spark's and Flink's requests have the same fields and name the same client. Only `Accept-Encoding` differs, with the libraries that happen to be installed. A refusal would therefore fail Spark's right answers, and a copy with `0.0` in place of `-0.0` would change them.
 
 The error above 67 million values stays too (`known-bugs/iceberg/38`). Spark adds a test for null beside a plain `>=`, so a request without one could be searched in full. But it adds none under `OR`, for a required column or with `spark.sql.constraintPropagation.enabled=false`, and such queries would wait for a read of the whole table. That was not built.
+
+**Later.** The error above 67 million values was [removed](guards-for-iceberg-clients-failed-open.md).

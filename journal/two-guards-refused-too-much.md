@@ -30,3 +30,5 @@ Unreadable bounds in the manifests would fail only filters on the column, but al
 | A partition or bounds that throw when they are tested | `inspect.files()` throws on them too, and for bounds so does `add_files`. |
 | A short list of partition summaries | It also fails the overwrite of a new hour. |
 | A default of 0 for the column | An append that omits the column would write 0 for null. |
+
+**Later.** Most of what remained was [removed](guards-for-iceberg-clients-failed-open.md).

@@ -1,4 +1,4 @@
-"""Spark with warehouse=streams makes no plan on the server, and misses NaN for d > 5. --control lets the server plan."""
+"""Spark with warehouse=streams makes no plan on the server, and misses NaN for d > 5 in an import too large to copy. --control lets the server plan."""
 
 import math
 
@@ -8,7 +8,9 @@ from rig import CONTROL, Refused, Rig, main
 def case():
     with Rig() as rig:
         rig.create("t", {"id": "long", "d": "double"})
-        rig.commit("t", files=[rig.put("a.parquet", {"id": [1, 2, 3], "d": [1.0, 2.0, math.nan]}).as_uri()])
+        others = [rig.put(f"{n}.parquet", {"id": [0], "d": [0.5]}) for n in range(256)]
+        files = [rig.put("a.parquet", {"id": [1, 2, 3], "d": [1.0, 2.0, math.nan]}), *others]
+        rig.commit("t", files=[file.as_uri() for file in files])
         try:
             got = rig.sql(f"SELECT id FROM {'tm' if CONTROL else 'streams'}.default.t WHERE d > 5.0D")
         except Refused:

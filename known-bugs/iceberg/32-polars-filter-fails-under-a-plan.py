@@ -1,4 +1,4 @@
-"""A filtered Polars scan crashes, since PyIceberg 0.11 drops the bounds from a server's plan. --control has no filter."""
+"""Polars crashes on a filter of a path's column, since PyIceberg drops the bounds from a server's plan. --control has no filter."""
 
 import polars as pl
 
@@ -7,14 +7,14 @@ from rig import CONTROL, Rig, main
 
 def case():
     with Rig() as rig:
-        rig.create("parcels", {"id": "long"})
-        rig.write("parcels", {"id": [2]})
+        rig.put("parcels/hour=7/a.parquet", {"id": [2]})
+        rig.cli("import", "parcels", rig.lake / "parcels")
         scan = pl.scan_iceberg(rig.catalog().load_table("default.parcels"))
         try:
-            got = (scan if CONTROL else scan.filter(pl.col("id") == 2)).collect().rows()
+            got = (scan if CONTROL else scan.filter(pl.col("hour") == 7)).collect().rows()
         except Exception as error:
             got = repr(error)
-        return got == [(2,)], f"expected [(2,)], got {got}"
+        return got == [(2, 7)], f"expected [(2, 7)], got {got}"
 
 
 main(case)
