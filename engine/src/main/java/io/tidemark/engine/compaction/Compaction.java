@@ -48,7 +48,7 @@ public final class Compaction {
     }
 
     public void round(Effort effort) {
-        unreadable.passOver(() -> attempt(effort, Long.MAX_VALUE));
+        unreadable.passOverInRewrite(() -> attempt(effort, Long.MAX_VALUE));
     }
 
     /** Joins the small files that folding has already been through, and returns false if there are none. */
@@ -61,7 +61,7 @@ public final class Compaction {
         if (choose(term.state(), Effort.BACKGROUND, lastFileId).isEmpty()) {
             return false;
         }
-        unreadable.passOver(() -> attempt(Effort.BACKGROUND, lastFileId));
+        unreadable.passOverInRewrite(() -> attempt(Effort.BACKGROUND, lastFileId));
         return true;
     }
 
@@ -70,7 +70,7 @@ public final class Compaction {
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
                 .choose(
-                        file -> file.id() <= lastFileId && !unreadable.has(file),
+                        file -> file.id() <= lastFileId && !unreadable.cannotRewrite(file),
                         file -> misread.contains(file.source()),
                         Math.max(1, term.board().slots()));
     }

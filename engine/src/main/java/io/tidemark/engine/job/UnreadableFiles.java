@@ -43,7 +43,8 @@ public final class UnreadableFiles {
         void remakeMissing();
     }
 
-    private record Failure(ParquetSource source, String message, String advice, long sinceNanos) {}
+    /** @param ofWholeRows the fault may lie in a column that only a rewrite reads */
+    private record Failure(ParquetSource source, String message, String advice, long sinceNanos, boolean ofWholeRows) {}
 
     private final Term term;
     private final KeyRemaker lostKeys;
@@ -56,13 +57,22 @@ public final class UnreadableFiles {
 
     /** Repeats the work until it meets no further unreadable file. Other damage ends it. */
     public void passOver(Runnable work) {
+        passOver(work, false);
+    }
+
+    /** For work that reads every column. Its failures do not keep other work from a file's keys. */
+    public void passOverInRewrite(Runnable work) {
+        passOver(work, true);
+    }
+
+    private void passOver(Runnable work, boolean wholeRows) {
         releaseExpired();
         for (int failures = 1; ; failures++) {
             try {
                 work.run();
                 return;
             } catch (TidemarkException failure) {
-                if (!remakeKeys(failure) && !note(failure)) {
+                if (!remakeKeys(failure) && !note(failure, wholeRows)) {
                     throw failure;
                 }
                 if (failures == FAILURES_BEFORE_A_SURVEY) {
@@ -73,7 +83,16 @@ public final class UnreadableFiles {
     }
 
     public boolean has(DataFile file) {
+        return has(file, false);
+    }
+
+    public boolean cannotRewrite(DataFile file) {
+        return has(file, true);
+    }
+
+    private boolean has(DataFile file, boolean wholeRows) {
         return byId.get(file.id()) instanceof Failure failure
+                && (wholeRows || !failure.ofWholeRows())
                 && failure.source().equals(file.source());
     }
 
@@ -86,7 +105,7 @@ public final class UnreadableFiles {
     public void requireNone() {
         List<Failure> failures = term.state()
                 .retainedFiles()
-                .filter(this::has)
+                .filter(this::cannotRewrite)
                 .flatMap(file -> Stream.ofNullable(byId.get(file.id())))
                 .toList();
         if (!failures.isEmpty()) {
@@ -121,7 +140,9 @@ public final class UnreadableFiles {
         long now = term.scheduler().nanoTime();
         // Other jobs go on passing over them meanwhile.
         expired.replaceAll((id, failure) -> byId.merge(
-                id, new Failure(failure.source(), failure.message(), failure.advice(), now), (_, next) -> next));
+                id,
+                new Failure(failure.source(), failure.message(), failure.advice(), now, failure.ofWholeRows()),
+                (_, next) -> next));
         Set<ParquetSource> unchanged = stillUnreadable(expired.entrySet().stream()
                 .filter(failure -> term.state().retains(failure.getKey()))
                 .map(failure -> failure.getValue().source())
@@ -149,12 +170,14 @@ public final class UnreadableFiles {
         return failure instanceof DamagedObjectException damage && lostKeys.remake(damage.location());
     }
 
-    private boolean note(TidemarkException failure) {
+    private boolean note(TidemarkException failure, boolean wholeRows) {
         if (failure.code() != ErrorCode.DAMAGED && failure.code() != ErrorCode.TOO_LARGE) {
             return false;
         }
-        List<DataFile> untried =
-                term.confirmedState().retainedFiles().filter(file -> !has(file)).toList();
+        List<DataFile> untried = term.confirmedState()
+                .retainedFiles()
+                .filter(file -> !has(file, wholeRows))
+                .toList();
         String location = blamedIn(failure, untried.stream().flatMap(UnreadableFiles::objectsOf))
                 .orElse(null);
         if (location == null) {
@@ -167,7 +190,8 @@ public final class UnreadableFiles {
                         failure.getMessage(),
                         !location.equals(file.source().location())
                                 ? ADVICE_ON_DELETES
-                                : failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE);
+                                : failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE,
+                        wholeRows && location.equals(file.source().location()));
             }
         }
         LOG.warn("Upkeep of table {} passes over a file. {}", term.state().name(), failure.getMessage());
@@ -195,14 +219,14 @@ public final class UnreadableFiles {
                 identities().check(files.stream().map(DataFile::source).toList());
         for (int i = 0; i < files.size(); i++) {
             if (found.get(i).problem() instanceof String problem) {
-                add(files.get(i), "Cannot read " + files.get(i).source().location() + ": " + problem, ADVICE);
+                add(files.get(i), "Cannot read " + files.get(i).source().location() + ": " + problem, ADVICE, false);
             }
         }
     }
 
-    private void add(DataFile file, String message, String advice) {
+    private void add(DataFile file, String message, String advice, boolean ofWholeRows) {
         byId.put(
                 file.id(),
-                new Failure(file.source(), message, advice, term.scheduler().nanoTime()));
+                new Failure(file.source(), message, advice, term.scheduler().nanoTime(), ofWholeRows));
     }
 }

@@ -23,8 +23,10 @@ import io.tidemark.simulation.world.Call;
 import io.tidemark.timeline.state.Retention;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -114,6 +116,25 @@ class UnreadableObjectTest {
             story.client.process().sleep(Duration.ofMinutes(5));
 
             assertThat(reads[0]).isZero();
+        });
+    }
+
+    @Test
+    void aBrokenPageThatStopsAFilesCompactionDoesNotStopItsSettling() {
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS.with(Map.of("task_rows", "8")), story -> {
+            byte[] noise = new byte[300_000];
+            new Random(1).nextBytes(noise);
+            String tag = Base64.getEncoder().encodeToString(noise);
+            String broken = story.fileOf(story.write(row(1, "a"), row(2, tag), row(3, "c")));
+            story.cluster.faults().spoil(broken, noise.length / 2, FOR_GOOD);
+            story.delete(1);
+            assertThatThrownBy(story::compact).hasMessageContainingAll(broken, "'tag'");
+
+            story.delete(3);
+            story.await("settling", () -> !story.state().tail().unsettledBy(Long.MAX_VALUE));
+
+            assertThat(story.state().tail().log().behind()).isEmpty();
+            story.cluster.faults().heal();
         });
     }
 
