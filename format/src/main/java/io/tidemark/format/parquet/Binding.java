@@ -55,6 +55,10 @@ public record Binding(
         return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked);
     }
 
+    public Binding withUnchecked(boolean inDoubt) {
+        return new Binding(byFieldId, constants, quirk, displaced, revision, names, inDoubt);
+    }
+
     Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced, boolean leftUnchecked) {
         return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names, leftUnchecked);
     }

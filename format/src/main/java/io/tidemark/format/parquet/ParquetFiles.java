@@ -77,7 +77,7 @@ public final class ParquetFiles {
      * Checks the values that the statistics leave in doubt, for a file that is about to be read anyway. The binding may
      * depend on the file's fields.
      */
-    public ParquetSource inspectTrustingText(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+    public ParquetSource inspectValues(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return inspectForeign(
                 location,
                 WHOLE_FILE_BYTES,
@@ -86,7 +86,7 @@ public final class ParquetFiles {
     }
 
     /** The same for a file that others will read by themselves. Its INT96 times are cut to microseconds, as they do. */
-    public ParquetSource inspectFollowed(String location, Schema schema, Function<List<FileField>, Binding> bind) {
+    public ParquetSource inspectForOthers(String location, Schema schema, Function<List<FileField>, Binding> bind) {
         return inspectForeign(
                 location,
                 BlockSums.SMALL_FILE_BYTES,

@@ -85,7 +85,7 @@ public final class RowInput {
     public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
         Iterator<Object[]> rows = blamingInput(() -> files.open(
-                        files.inspectTrustingText(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
+                        files.inspectValues(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
                 .rows(columns, memory));
         FileOutline outline = blamingInput(() -> files.outlineOf(location));
         rules.checkParquet(columns, outline, Set.of());

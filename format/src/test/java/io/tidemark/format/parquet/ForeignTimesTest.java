@@ -83,7 +83,7 @@ class ForeignTimesTest {
     void aFollowedTablesInt96IsCutToMicroseconds() throws IOException {
         write("int96 v", int96("1969-12-31", 1_999));
         Schema schema = schema("timestamptz");
-        ParquetSource file = fixture.files.inspectFollowed(NAME, schema, fields -> Binding.BY_NAME);
+        ParquetSource file = fixture.files.inspectForOthers(NAME, schema, fields -> Binding.BY_NAME);
         assertThat(fixture.files.open(file).rows(schema.columns()).next())
                 .containsExactly(List.of(Instant.parse("1969-12-31T00:00:00.000001Z")));
     }

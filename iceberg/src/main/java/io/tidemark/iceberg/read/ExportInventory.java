@@ -25,6 +25,9 @@ public record ExportInventory(JsonNode served) {
     private static final String DEAD_ROWS = "dead-rows";
     private static final String FOOTER_CHECKSUM = "footer-checksum";
     private static final String BINDING = "binding";
+    /** Apart from the binding, in which the command of release 0.4.0 would refuse it. */
+    private static final String UNCHECKED = "unchecked";
+
     private static final String DIGEST = "digest";
     private static final String OUTSIDE = "outside-store";
     private static final String PATH_VALUES = "path-values";
@@ -32,7 +35,10 @@ public record ExportInventory(JsonNode served) {
     static ObjectNode entry(ParquetSource committed, long deadRows, boolean withBinding) {
         ObjectNode entry = Json.object();
         if (withBinding) {
-            entry.set(BINDING, JsonUtil.mapper().valueToTree(committed.binding()));
+            entry.set(BINDING, JsonUtil.mapper().valueToTree(committed.binding().withUnchecked(false)));
+        }
+        if (committed.binding().unchecked()) {
+            entry.put(UNCHECKED, true);
         }
         ObjectNode values = entry.putObject(PATH_VALUES);
         committed.binding().constants().forEach((id, text) -> values.put(id.toString(), text));
@@ -87,7 +93,10 @@ public record ExportInventory(JsonNode served) {
     /** It has the bindings only if a file cannot be read as an Iceberg reader would. */
     public ParquetSource withCommittedBinding(String path, ParquetSource found) {
         JsonNode binding = entryOf(path).path(BINDING);
-        return binding.isObject() ? found.withBinding(JsonUtil.mapper().convertValue(binding, Binding.class)) : found;
+        Binding committed =
+                binding.isObject() ? JsonUtil.mapper().convertValue(binding, Binding.class) : found.binding();
+        return found.withBinding(
+                committed.withUnchecked(entryOf(path).path(UNCHECKED).asBoolean()));
     }
 
     /** A path may spell a value otherwise, as 07 for 7. */

@@ -46,7 +46,7 @@ record ExportedFiles(
                     file, "only its path holds " + String.join(", ", inPath) + ", which PyIceberg would misread");
         }
         ParquetSource found = committed(
-                file, parquet.inspectFollowed(IcebergPaths.toUri(file.location()), view.schema(), binderOf(file)));
+                file, parquet.inspectForOthers(IcebergPaths.toUri(file.location()), view.schema(), binderOf(file)));
         if (found.binding().quirk() instanceof String quirk) {
             throw notInPlace(file, quirk);
         }

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,19 @@ class ExportInventoryTest {
                 .isInstanceOf(DamagedObjectException.class);
         assertThatThrownBy(() -> inventory.requireCommitted("/a", file(Map.of())))
                 .isInstanceOf(DamagedObjectException.class);
+    }
+
+    @Test
+    void anExportChecksTheValuesThatTheImportLeftUnchecked() {
+        ParquetSource found = file(Map.of());
+        ParquetSource committed = found.withBinding(found.binding().withUnchecked(true));
+        for (boolean withBinding : new boolean[] {false, true}) {
+            ObjectNode served = Json.object();
+            served.putObject(ExportInventory.FIELD).set("/a", ExportInventory.entry(committed, 0, withBinding));
+
+            assertThat(new ExportInventory(served).withCommittedBinding("/a", found))
+                    .isEqualTo(committed);
+        }
     }
 
     private static ParquetSource file(Map<Integer, String> pathValues) {
