@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.transfer;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.iceberg.metadata.PositionDeletes;
@@ -17,16 +18,22 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A data file of an Iceberg table's current snapshot, with all the deletes that apply to it. */
 record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
     private static final int FILES_BETWEEN_CHECKS = 4096;
+    private static final int NEWEST_FORMAT_VERSION = 3;
 
     /** A Puffin file holds many deletion vectors. */
     private record DeleteKey(String path, @Nullable Long offset) {
@@ -47,6 +54,7 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
             ParquetFiles parquet,
             Scheduler scheduler,
             LongConsumer requireRoom) {
+        requireScanIsWhole(metadata, io);
         List<FileScanTask> tasks = new ArrayList<>();
         TableScan scan = new BaseTable(new StaticTableOperations(metadata, io, null), "source").newScan();
         List<String> inPartitions = metadata.specs().stream()
@@ -87,5 +95,33 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
                                 .filter(Objects::nonNull)
                                 .iterator())))
                 .toList();
+    }
+
+    /** Iceberg's scan passes over what it does not know of a draft format, and over a manifest that is listed as empty. */
+    static void requireScanIsWhole(TableMetadata metadata, FileIO io) {
+        if (metadata.formatVersion() > NEWEST_FORMAT_VERSION) {
+            throw ErrorCode.INVALID.error("Cannot import " + metadata.location() + ": it has Iceberg's format version "
+                    + metadata.formatVersion() + ", and only versions 1 to " + NEWEST_FORMAT_VERSION + " can be read");
+        }
+        if (metadata.currentSnapshot() == null) {
+            return;
+        }
+        for (ManifestFile manifest : metadata.currentSnapshot().allManifests(io)) {
+            if (!manifest.hasAddedFiles() && !manifest.hasExistingFiles() && hasLiveEntry(manifest, metadata, io)) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot import " + metadata.location() + ": its manifest " + manifest.path()
+                                + " has files but is listed as having none, so engines disagree on its rows. Use `tidemark follow`, which goes by the entries.");
+            }
+        }
+    }
+
+    private static boolean hasLiveEntry(ManifestFile manifest, TableMetadata metadata, FileIO io) {
+        try (ManifestReader<?> entries = manifest.content() == ManifestContent.DATA
+                ? ManifestFiles.read(manifest, io, metadata.specsById())
+                : ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById())) {
+            return entries.iterator().hasNext();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }
