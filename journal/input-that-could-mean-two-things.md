@@ -39,7 +39,8 @@ The way out is a setting of the table and not an option of each request. That ne
 Keeping the older values would need a read for each row, and writers never read. I also weighed refusing only when an existing row would lose a value. On a table with no key index that is a scan for each upload, so it needs a limit, and a writer would begin to fail on the day that the table passed it.
 The rule is therefore about the file: it must have the columns that the table began with, and any added ones up to its last. Four of our own tests wrote a few columns out of convenience, so some users' scripts will meet this too.
 
-JSON Lines over HTTP is left as it was. Its writers omit nulls, so a column is absent from a small batch by chance, and the refusal would come at random. A partial row sent that way still wipes the others.
+I first refused on every route but JSON Lines over HTTP, whose writers omit nulls, so that the refusal would come at random. Then an outside script that was written to the manual of 0.4.0 failed: it uploads Parquet without the partition's column.
+The manual promised null there, and a program cannot answer a message. So the commands, imports and CSV refuse by default, and the other uploads only once the owner has asked for it. Until then a partial row sent that way still wipes the others.
 For a table of 0.4.0 nothing says which columns were added, so only the command refuses there, and only a gap before the file's last column.
 
 ## Units

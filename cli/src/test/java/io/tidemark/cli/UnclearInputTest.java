@@ -91,7 +91,10 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "write parcels lake/some.parquet", "[status]");
         shell.fails(ExitCode.INVALID, "import parcels lake/some.parquet", "[status]");
         assertThat(upload("parcels", "text/csv", "some.csv")).contains("[postcode]");
+        assertThat(upload("parcels", PARQUET, "lake/some.parquet")).contains("\"part\"");
+        shell.ok("table input parcels --missing-columns refuse");
         assertThat(upload("parcels", PARQUET, "lake/some.parquet")).contains("[status]");
+        assertThat(upload("parcels", "application/x-ndjson", "some.jsonl")).contains("[postcode]");
         assertThat(shell.rows("scan parcels")).containsExactly("1,SW1,sent");
 
         shell.ok("write parcels some.csv --missing-columns null");
@@ -99,6 +102,34 @@ class UnclearInputTest {
         shell.ok("table input parcels --missing-columns null");
         shell.ok("import parcels lake/some.parquet");
         assertThat(shell.rows("scan parcels")).containsExactly("1,N1,");
+    }
+
+    @Test
+    void aCommandThatLoadedAnEmptyTableCanBeRepeated() {
+        shell.ok("table create again id:long status:string --key id");
+        shell.ok("write again - --format csv --request-id load", "id\n1\n");
+        assertThat(shell.ok("write again - --format csv --request-id load", "id\n1\n")
+                        .out())
+                .startsWith("Nothing changed");
+        assertThat(shell.run("write again - --format csv --request-id other", "id\n1\n")
+                        .err())
+                .contains("[status]");
+    }
+
+    @Test
+    void aLongIdIsNotRoundedInAGuessedDouble() throws IOException {
+        shell.save("refs.csv", "ref\n1.5\n");
+        shell.ok("table create refs --from refs.csv");
+        shell.save("refs.csv", "ref\n10000000000000000\n12345678901234567891\n");
+        shell.fails(ExitCode.INVALID, "write refs refs.csv", "line 3", "--declare ref");
+    }
+
+    @Test
+    void timesThatAreAllNullDoNotDecideTheZone() throws IOException {
+        save("late/a", "id:long at:timestamp", "{\"id\": 1}");
+        save("late/b", "id:long at:timestamptz", "{\"id\": 2, \"at\": \"2027-07-01T09:00:00+01:00\"}");
+        shell.ok("import late lake/late");
+        assertThat(shell.rows("scan late")).containsExactly("1,", "2,2027-07-01T08:00:00Z");
     }
 
     @Test

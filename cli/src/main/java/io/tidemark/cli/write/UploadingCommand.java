@@ -8,7 +8,9 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
@@ -52,6 +54,10 @@ abstract class UploadingCommand extends CommittingCommand {
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             parts = upload(store == null ? table.writer() : table.writer(store), rulesOf(table.info()));
+        } catch (TidemarkException unusable) {
+            // The rows of its own first run may be why the input is refused now.
+            reportRepeat(instantOfFirstRun(table, unusable));
+            return;
         }
         CommitOutcome.Done done = commit(requestId -> table.commit(requestId, parts));
         if (done.repeated()) {
@@ -61,6 +67,18 @@ abstract class UploadingCommand extends CommittingCommand {
         report(
                 Json.object().put("instant", done.instant()).put("rows", rows),
                 summary(rows, table.name()) + " at instant " + done.instant() + ".");
+    }
+
+    private long instantOfFirstRun(Table table, TidemarkException unusable) {
+        try {
+            if (unusable.code() == ErrorCode.INVALID) {
+                return earlierInstant(requestId -> table.commit(requestId, List.of()))
+                        .orElseThrow(() -> unusable);
+            }
+        } catch (TidemarkException neverCommitted) {
+            // An empty commit is refused unless its id is known.
+        }
+        throw unusable;
     }
 
     final List<String> uploadFiles(TableWriter writer, PartKind kind, InputRules rules, List<String> names) {

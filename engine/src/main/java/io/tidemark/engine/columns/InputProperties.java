@@ -26,6 +26,12 @@ public final class InputProperties {
                         : expectedColumns(table.header()).orElse(0));
     }
 
+    /** Programs leave columns out on purpose, as JSON writers do their nulls. They may unless the owner has said otherwise. */
+    public static InputRules rulesForPrograms(TableState table) {
+        boolean strict = Boolean.parseBoolean(table.header().properties().get(InputRules.STRICT_PROPERTY));
+        return strict ? rulesOf(table) : rulesOf(table).allowingMissingColumns();
+    }
+
     /** Empty for a table of an earlier release, which kept no note of the columns that it began with. */
     public static Optional<Integer> expectedColumns(TableHeader table) {
         return Optional.ofNullable(table.properties().get(InputRules.EXPECTED_PROPERTY))
@@ -34,7 +40,10 @@ public final class InputProperties {
 
     public static TableHeader forNewTable(TableHeader table) {
         return table.schema().keyed()
-                ? table.withProperties(table.properties().plusAll(expecting(table, true)))
+                ? table.withProperties(table.properties()
+                        .plus(
+                                InputRules.EXPECTED_PROPERTY,
+                                Integer.toString(table.schema().columns().size())))
                 : table;
     }
 
@@ -42,7 +51,11 @@ public final class InputProperties {
         int count = presentColumns && table.schema().keyed()
                 ? table.schema().columns().size()
                 : 0;
-        return Map.of(InputRules.EXPECTED_PROPERTY, Integer.toString(count));
+        return Map.of(
+                InputRules.EXPECTED_PROPERTY,
+                Integer.toString(count),
+                InputRules.STRICT_PROPERTY,
+                Boolean.toString(presentColumns));
     }
 
     /** Those that were guessed from a file's values or from the names of folders. */

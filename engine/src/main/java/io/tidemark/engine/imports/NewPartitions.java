@@ -166,20 +166,25 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     private Checked bind(TableState table, Commit commit) {
-        List<String> files = commit.files().stream().map(policy::check).toList();
-        List<String> named = commit.files().stream().map(policy::asNamed).toList();
-        // The ledger answers for what was committed before, even if the files are gone by now.
-        OptionalLong earlier = table.ledger().judge(new Ledger.Claim(commit.requestId(), List.of(), files));
+        // The ledger answers for what was committed before, even if the files are gone or fill the heap by now.
+        OptionalLong earlier = table.ledger().judge(new Ledger.Claim(commit.requestId(), List.of(), List.of()));
         if (earlier.isPresent()) {
             boolean inDoubt = isFirstWrite(table, earlier.getAsLong()) && DistinctKeys.areInDoubt(table);
             return new Checked(commit, inDoubt ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED);
         }
-        server.fileRoom().require(files.size());
+        server.fileRoom().require(commit.files().size());
+        List<String> files = commit.files().stream().map(policy::check).toList();
+        List<String> named = commit.files().stream().map(policy::asNamed).toList();
+        if (table.ledger()
+                .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
+                .isPresent()) {
+            return new Checked(commit, KeyCheck.NOT_NEEDED);
+        }
         boolean first = Committed.neverWritten(table) && !commit.upsert();
         if (commit.imports() || first) {
             new LoggedFiles(context, policy).requireLive(files);
         }
-        InputRules rules = InputProperties.rulesOf(table);
+        InputRules rules = commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
         List<Found> found = context.scheduler().map(named, parallelism, file -> find(table.schema(), rules, file));
         TimeUnits times = times(table);

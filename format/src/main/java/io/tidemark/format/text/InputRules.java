@@ -8,6 +8,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -28,7 +29,10 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
     public static final String GUESSED_PROPERTY = "tidemark.guessed-columns";
     public static final String EXPECTED_PROPERTY = "tidemark.expected-columns";
 
+    public static final String STRICT_PROPERTY = "tidemark.expects-columns-of-programs";
+
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
+    private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{16,300}");
     /** Such numbers are padded only so that they sort, as in {@code month=01} or {@code event_hour=07}. */
     private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
             + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
@@ -57,13 +61,19 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
     public void checkSpelling(Column column, String text) {
         if (guessed.contains(column.name())
                 && isNumber(column.type())
-                && isPadded(text)
-                && !namesPartOfATime(column.name())) {
-            throw ErrorCode.INVALID.error("'" + Values.abbreviate(text) + "' would lose its leading " + text.charAt(0)
+                && ((isPadded(text) && !namesPartOfATime(column.name())) || isRounded(column.type(), text))) {
+            throw ErrorCode.INVALID.error("'" + Values.abbreviate(text) + "' would lose its "
+                    + (isPadded(text) ? "leading " + text.charAt(0) : "last digits")
                     + ", and the type " + Types.name(column.type()) + " of '" + column.name()
                     + "' was only guessed from a file. If it is a number, " + declaring(column)
                     + ". Otherwise create the table with the column as string.");
         }
+    }
+
+    private static boolean isRounded(Type type, String text) {
+        return type == Type.Primitive.DOUBLE
+                && LONG_WHOLE_NUMBER.matcher(text).matches()
+                && BigDecimal.valueOf(Double.parseDouble(text)).compareTo(new BigDecimal(text)) != 0;
     }
 
     /** @param given takes a column's position */
@@ -135,7 +145,7 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
         return "say so once with `tidemark table input " + table + " --declare " + column.name() + "`";
     }
 
-    private static boolean isTime(Type type) {
+    public static boolean isTime(Type type) {
         return type == Type.Primitive.TIMESTAMP || type == Type.Primitive.TIMESTAMPTZ;
     }
 

@@ -11,6 +11,7 @@ import io.tidemark.engine.imports.PathSpellings;
 import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -21,6 +22,7 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,10 +114,32 @@ final class FolderSource {
     private static List<Column> storedColumns(List<Found> files) {
         // Equal outlines are one object, and a wide table would list its fields again for each file.
         Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        return CommonColumns.of(files.stream()
-                .filter(file -> seen.add(file.outline))
-                .flatMap(file -> file.outline.fieldsForNewTable(file.location).stream())
-                .toList());
+        List<FileField> fields = new ArrayList<>();
+        List<FileField> filled = new ArrayList<>();
+        for (Found file : files) {
+            if (seen.add(file.outline)) {
+                fields.addAll(file.outline.fieldsForNewTable(file.location));
+                file.outline.fields().stream()
+                        .filter(field ->
+                                file.outline.mayHoldValuesOf(field.name().toLowerCase(Locale.ROOT)))
+                        .forEach(filled::add);
+            }
+        }
+        List<Column> ofValues = CommonColumns.of(filled);
+        return CommonColumns.of(fields).stream()
+                .map(column -> withZoneOf(ofValues, column))
+                .toList();
+    }
+
+    /** A data frame gives no zone to a column of times that are all null. */
+    private static Column withZoneOf(List<Column> ofValues, Column column) {
+        return ofValues.stream()
+                .filter(other -> other.name().equalsIgnoreCase(column.name())
+                        && InputRules.isTime(column.type())
+                        && InputRules.isTime(other.type()))
+                .map(other -> new Column(column.id(), column.name(), other.type(), column.required()))
+                .findFirst()
+                .orElse(column);
     }
 
     /** Every column that any file has, and then those that are only in paths. */

@@ -8,6 +8,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
@@ -113,6 +114,10 @@ public final class Importer {
         TableHeader header = plain.withProperties(plain.properties()
                 .plusAll(foreign.properties())
                 .plusAll(pathColumns.isEmpty() ? Map.of() : Map.of(PathColumns.PROPERTY, pathColumns)));
+        if (request.iceberg() && !pathColumns.isEmpty()) {
+            header = header.withProperties(header.properties()
+                    .plusAll(InputProperties.declaring(header, header.schema().columns())));
+        }
         if (foreign.files().isEmpty()) {
             return server.createTable(vacancy, header, List.of());
         }

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
@@ -14,6 +15,7 @@ import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Pool;
+import io.tidemark.timeline.state.TableState;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -39,19 +41,14 @@ final class PartUpload implements Allowance {
 
     /** Returns the token. */
     String write(
-            NodeContext node,
-            Spool spool,
-            TableSpec table,
-            InputRules rules,
-            Consumer<Map<String, String>> onDurations,
-            PartKind kind) {
+            NodeContext node, Spool spool, TableState state, Consumer<Map<String, String>> onDurations, PartKind kind) {
+        TableSpec table = state.spec();
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
-        // JSON writers leave out their nulls, so a column may be in none of a small part's rows by chance.
-        boolean namesColumns = format == MediaType.CSV || format == MediaType.PARQUET;
-        RowInput input =
-                new RowInput(node.scheduler(), namesColumns ? rules : rules.allowingMissingColumns(), onDurations);
+        InputRules rules =
+                format == MediaType.CSV ? InputProperties.rulesOf(state) : InputProperties.rulesForPrograms(state);
+        RowInput input = new RowInput(node.scheduler(), rules, onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()));

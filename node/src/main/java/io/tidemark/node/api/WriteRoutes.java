@@ -8,7 +8,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.DurationUnits;
@@ -77,20 +76,12 @@ record WriteRoutes(
     private String upload(Exchange exchange) {
         TableState state = Target.of(server, exchange).table();
         Following.refuseWrite(state);
-        TableSpec table = state.spec();
         PartKind kind = kind(exchange.query("kind").orElse("rows"));
 
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        return new PartUpload(exchange)
-                .write(
-                        context,
-                        spool,
-                        table,
-                        InputProperties.rulesOf(state),
-                        units -> holdToUnits(exchange, units),
-                        kind);
+        return new PartUpload(exchange).write(context, spool, state, units -> holdToUnits(exchange, units), kind);
     }
 
     private Object durations(Exchange exchange) {
