@@ -49,10 +49,12 @@ class ReadTest(TableTest):
         call("DELETE", self.path)
         self.create([], id="string", weight="long")
         self.write([{"id": "a", "weight": 77}])
+        with self.assertRaisesRegex(BadRequestError, "made again"):
+            old.to_polars().collect()
+        new = old.catalog.load_table(self.identifier)
         for read in [lambda: rows_of(old.scan()), lambda: rows_of(old.scan(limit=1)), lambda: old.scan().count()]:
             with self.assertRaisesRegex(ValueError, "the-table-was-made-again"):
                 read()
-        new = self.load()
         self.assertEqual(rows_of(new.scan("id = 'a'")), [{"id": "a", "weight": 77}])
         self.assertEqual(new.scan().count(), 1)
         self.assertEqual(new.to_polars().collect().rows(), [("a", 77)])

@@ -1,13 +1,15 @@
 """Polars crashes on a filter of a path's column, since PyIceberg drops the bounds from a server's plan. --control has no filter."""
 
 import polars as pl
+import pyarrow as pa
 
 from rig import CONTROL, Rig, main
 
 
 def case():
     with Rig() as rig:
-        rig.put("parcels/hour=7/a.parquet", {"id": [2]})
+        schema = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+        rig.put("parcels/hour=7/a.parquet", pa.table({"id": [2]}, schema))
         rig.cli("import", "parcels", rig.lake / "parcels")
         scan = pl.scan_iceberg(rig.catalog().load_table("default.parcels"))
         try:

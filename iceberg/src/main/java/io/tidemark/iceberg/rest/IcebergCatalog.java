@@ -12,6 +12,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.EarlySettling;
@@ -133,8 +134,8 @@ public final class IcebergCatalog {
                         call,
                         Reply.of(followed(call.table())
                                 .map(table -> table.plan(call.json(), planning(call)))
-                                .orElseGet(() -> new ScanPlanner(planning(call))
-                                        .plan(CatalogTable.open(server, call.table()), call.json())))));
+                                .orElseGet(
+                                        () -> new ScanPlanner(planning(call)).plan(tableToPlan(call), call.json())))));
         // A report is all that shows the scan of a client that plans for itself.
         routes.put(
                 Endpoint.V1_REPORT_METRICS,
@@ -314,6 +315,18 @@ public final class IcebergCatalog {
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
         return loader.forExport(server, table, request.path("copies").asBoolean());
+    }
+
+    /** A plan that names no snapshot does not say which table of this name its client has loaded. */
+    private CatalogTable tableToPlan(Call call) {
+        CatalogTable table = CatalogTable.open(server, call.table());
+        String uuid = ServedProperties.uuidOf(table.state().id());
+        if (call.handle().filter(handle -> !handle.uuid().equals(uuid)).isPresent()
+                && !call.json().hasNonNull("snapshot-id")) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot plan a scan of " + call.id + ": the table was made again. Load it again.");
+        }
+        return table;
     }
 
     private Planning planning(Call call) {
