@@ -33,6 +33,8 @@ no rows that only the new name mapping can read. Its filter is `false`, so that 
 
 **Tricks that broke working programs.** Flink's stop was added unseen above 67 million values, and `warehouse=manifests` planned for the same guess. Both now need a value that was found. The append before a compaction has a file of no rows, on which Spark's asynchronous planner no longer hangs.
 
+**A leak that the copies brought.** A purge finds manifests with erased values of paths by the imported files that they name. A copy's entry has the same partition under a path of ours, so its manifest stayed. `ErasureTest.valuesInPaths` caught it, and an outdated copy now counts too.
+
 **A wrong guess.** I looked for a manifest that an incremental scan opens and a table scan does not, to fail the scan of one upsert without a copy. Both skip the same ones.
 
 **Tests.** `test_values_in_paths_are_right_whatever_the_client_calls_itself` and its neighbours in `interop/pyiceberg`, `ManifestReadersTest`, `IncrementalReadTest` and `FollowTest.pyIcebergGetsNoNullInAPartitionAndNoValueThatItWouldLose`.

@@ -158,12 +158,15 @@ class ErasureTest {
         Api table = server.table("orders");
         table.erase("id\n1\n");
         iceberg(server, "GET", "/v1/manifests/namespaces/default/tables/orders", "");
+        iceberg(server, "GET", "/v1/plain/namespaces/default/tables/orders", "");
         assertThat(audit.holders())
+                .anyMatch(name -> name.contains("/plans/copy-"))
                 .anyMatch(name -> name.contains("/iceberg/") && name.endsWith(".avro"))
                 .anyMatch(name -> name.contains("/iceberg/") && name.endsWith(".parquet"));
         table.erase("id\n2\n");
         table.post("/compact", "{'purge': true}").ok();
         iceberg(server, "GET", "/v1/manifests/namespaces/default/tables/orders", "");
+        iceberg(server, "GET", "/v1/plain/namespaces/default/tables/orders", "");
         assertThat(reasons(purge(table))).containsExactly("released");
 
         Path away = Files.move(original, dir.resolve("away.parquet"));

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
@@ -54,7 +55,8 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
     private boolean mayNameOthers(ObjectInfo object, Set<String> known, TableState state) {
         try {
             return pathsIn(object).stream()
-                    .anyMatch(path -> !known.contains(path) && !path.contains("/" + state.id() + "/"));
+                    .anyMatch(path -> isOutdatedCopy(path, state)
+                            || (!known.contains(path) && !path.contains("/" + state.id() + "/")));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.DAMAGED) {
                 throw e;
@@ -63,6 +65,12 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
         } catch (RuntimeException undecodable) {
             return true;
         }
+    }
+
+    /** Its entry has the values of the original's path as its partition. */
+    private static boolean isOutdatedCopy(String path, TableState state) {
+        int start = path.lastIndexOf(state.paths().plans());
+        return start >= 0 && PlanObjects.outdated(state, path.substring(start));
     }
 
     private Set<String> pathsIn(ObjectInfo object) {
