@@ -235,12 +235,7 @@ class SourceClaimsTest {
     @Test
     void aFileOfNoRowsComesAndGoes() {
         create(2);
-        ParquetSource written = StockClients.write(source, IcebergSchemas.columnsOf(SCHEMA), List.of());
-        DataFile empty = DataFiles.builder(source.spec())
-                .copy(append(1))
-                .withPath(written.location())
-                .withRecordCount(0)
-                .build();
+        DataFile empty = emptyLike(append(1));
         source.newAppend().appendFile(empty).commit();
         follow();
         source.newAppend().appendFile(empty).commit();
@@ -381,6 +376,29 @@ class SourceClaimsTest {
                 .isInstanceOfSatisfying(
                         TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
         assertThatThrownBy(() -> server.table("other")).hasMessageContaining("other");
+    }
+
+    @Test
+    void anUpgradeKeepsTheHistoryOfATableThatOnlyLacksAnEmptyFile() {
+        level = 3;
+        create(2);
+        DataFile first = append(1);
+        follow();
+        long horizon = server.table(name).horizon();
+        commitUnseen(emptyLike(first));
+        assertThat(ids()).containsExactly(1);
+        upgrade();
+        assertThat(server.table(name).horizon()).isEqualTo(horizon);
+        assertThat(verify().exact()).isTrue();
+    }
+
+    private DataFile emptyLike(DataFile file) {
+        ParquetSource written = StockClients.write(source, IcebergSchemas.columnsOf(SCHEMA), List.of());
+        return DataFiles.builder(source.spec())
+                .copy(file)
+                .withPath(written.location())
+                .withRecordCount(0)
+                .build();
     }
 
     private List<Integer> commitUnder(Fault fault, DataFile first, DeleteFile deletes) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.timeline.state.FileTrait;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ final class DeleteSearch {
 
     private final Term term;
     private final String layout;
+    private final DeleteRule rule;
     private final Round round;
     private final Map<Long, List<Deletion>> byPosition = new TreeMap<>();
     private final Map<Optional<String>, List<Deletion>> byEquality = new HashMap<>();
@@ -52,6 +54,13 @@ final class DeleteSearch {
     DeleteSearch(Term term, String layout, Round round) {
         this.term = term;
         this.layout = layout;
+        this.rule = term.node()
+                .sources()
+                .reader(
+                        layout,
+                        term.node().store(),
+                        term.scheduler(),
+                        term.node().cache());
         this.round = round;
     }
 
@@ -120,7 +129,7 @@ final class DeleteSearch {
             List<String> names = deletion.file().referenced() instanceof String one ? List.of(one) : listed.next();
             names.stream()
                     .flatMap(round.liveAfter(deletion.step())::named)
-                    .filter(entry -> deletion.appliesTo(round.target(entry.id(), null)))
+                    .filter(entry -> deletion.appliesTo(round.target(entry.id(), null), rule))
                     .forEach(entry -> byPosition
                             .computeIfAbsent(entry.id(), _ -> new ArrayList<>())
                             .add(deletion));
@@ -147,9 +156,11 @@ final class DeleteSearch {
             Stream<Long> candidates = onlyNewFiles
                     ? round.addedIds().stream()
                     : round.liveAfter(deletion.step())
-                            .olderThan(deletion.file())
+                            .olderThan(deletion.file(), rule)
                             .map(LiveFiles.Entry::id);
-            candidates.filter(id -> deletion.appliesTo(round.target(id, null))).forEach(scanned::add);
+            candidates
+                    .filter(id -> deletion.appliesTo(round.target(id, null), rule))
+                    .forEach(scanned::add);
         }
     }
 
@@ -172,7 +183,7 @@ final class DeleteSearch {
                                 .map(target -> Optional.of(target.provenance().partition())))
                 .distinct()
                 .flatMap(partition -> byEquality.getOrDefault(partition, List.of()).stream())
-                .filter(deletion -> read.stream().anyMatch(deletion::appliesTo));
+                .filter(deletion -> read.stream().anyMatch(target -> deletion.appliesTo(target, rule)));
         return Stream.concat(positions, equalities).distinct().toList();
     }
 }

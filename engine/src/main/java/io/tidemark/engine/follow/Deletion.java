@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
 
 /** A delete file's part in one step of a round. */
@@ -11,7 +12,7 @@ public record Deletion(SourceFile file, int step, Role role) {
         STANDING
     }
 
-    boolean appliesTo(Target target) {
+    boolean appliesTo(Target target, DeleteRule rule) {
         boolean together = switch (role) {
             case ADDED -> target.firstStep() <= step;
             case REMOVED -> target.firstStep() < step;
@@ -19,6 +20,6 @@ public record Deletion(SourceFile file, int step, Role role) {
         };
         return together
                 && step < target.endStep()
-                && file.appliesTo(target.file().source().location(), target.provenance());
+                && rule.applies(file, target.file().source().location(), target.provenance());
     }
 }

@@ -41,7 +41,9 @@ public record FindDeletes(
 
     @Override
     public Found run(NodeContext node, SourceReader source) {
-        List<DeletedRows> found = new DeleteMatcher(node, source, targets, Deletion::appliesTo).match(deletions);
+        List<DeletedRows> found = new DeleteMatcher(
+                        node, source, targets, (deletion, target) -> deletion.appliesTo(target, source))
+                .match(deletions);
         List<DeletionVector> stored =
                 Readers.of(node).vectorsOf(targets.stream().map(Target::file).toList());
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());

@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Provenance;
@@ -54,8 +55,8 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
     }
 
     /** The files that these equality deletes apply to. */
-    Stream<Entry> olderThan(SourceFile deletes) {
-        Predicate<Entry> applies = entry -> deletes.appliesTo(entry.location, entry.provenance);
+    Stream<Entry> olderThan(SourceFile deletes, DeleteRule rule) {
+        Predicate<Entry> applies = entry -> rule.applies(deletes, entry.location, entry.provenance);
         return deletes.deletesEverywhere()
                 ? byPartition.stream().filter(applies)
                 : from(

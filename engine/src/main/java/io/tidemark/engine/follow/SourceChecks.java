@@ -53,7 +53,12 @@ final class SourceChecks {
         this.term = term;
         this.mend = mend;
         this.retryNanos = term.scheduler().nanoTime();
-        this.dueNanos = retryNanos + SHORTEST_PAUSE.toNanos();
+        // A server begins many terms at once, so their first comparisons are spread.
+        long seconds = SHORTEST_PAUSE.toSeconds();
+        this.dueNanos = retryNanos
+                + Duration.ofSeconds(
+                                seconds / 2 + Math.floorMod(term.state().id().hashCode(), seconds))
+                        .toNanos();
     }
 
     /** A verification has found a difference at this instant. */

@@ -167,7 +167,10 @@ public final class SourceComparison {
                             - item.dead().count();
             Held near = take(held, item, one -> isEntry(one, item));
             if (near == null) {
-                findings.add(-liveRows, "The table lacks the source's entry of " + location);
+                // Release 0.4.0 left empty files out, which changes no answer.
+                if (item.footer() == null || item.footer().rows() > 0) {
+                    findings.add(-liveRows, "The table lacks the source's entry of " + location);
+                }
             } else if (isFile(near, item)) {
                 findings.add(
                         near.liveRows() - liveRows,

@@ -30,7 +30,7 @@ public record TakeCensus(String layout, Schema schema, String listing, int share
     public enum Depth {
         /** Only lists them, and in the first share the delete files too. */
         ENTRIES,
-        /** Also finds the dead rows, for which it opens the files that have deletes. */
+        /** Also finds the dead rows, for which it opens the files that have deletes or are said to be empty. */
         DELETES,
         /** Also opens all the others. */
         FOOTERS
@@ -86,7 +86,7 @@ public record TakeCensus(String layout, Schema schema, String listing, int share
         Set<SourceFile> all = new LinkedHashSet<>();
         for (SourceFile file : files) {
             List<SourceFile> deletes = census.deletesOf().apply(file);
-            if (deletes.isEmpty() && depth == Depth.DELETES) {
+            if (deletes.isEmpty() && file.rows() > 0 && depth == Depth.DELETES) {
                 items.add(new Item(file, null, DeadRows.NONE));
             } else {
                 opened.add(file);

@@ -59,16 +59,4 @@ public record SourceFile(
     public @Nullable String referenced() {
         return deletes == null ? null : deletes.referenced;
     }
-
-    /** Iceberg's rule for whether these deletes apply to a data file. */
-    public boolean appliesTo(String dataLocation, Provenance data) {
-        boolean samePartition = provenance.partition().equals(data.partition());
-        if (!deletesByPosition()) {
-            return data.sequence() < provenance.sequence() && (samePartition || deletesEverywhere());
-        }
-        return data.sequence() <= provenance.sequence()
-                && (referenced() == null
-                        ? samePartition
-                        : data.nameOf(dataLocation).equals(referenced()));
-    }
 }

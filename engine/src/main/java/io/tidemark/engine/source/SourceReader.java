@@ -13,7 +13,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Reads one source's lists of files, and the files. It believes no count that a writer gives. It throws {@code invalid} for
  * what cannot be honoured. A listing is that of a {@link SourceSnapshot}.
  */
-public interface SourceReader {
+public interface SourceReader extends DeleteRule {
     /** What one snapshot changed from any other. Empty if that may be more than {@code most} entries, or cannot be told. */
     Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most);
 

@@ -39,7 +39,7 @@ public interface Sources {
      */
     SourceHead look(SourceName name);
 
-    /** Needs no catalog. The layout is that of a {@link SourceHead}. */
+    /** Needs no catalog, and makes no request. The layout is that of a {@link SourceHead}. */
     SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache);
 
     /** Those of a table's own manifests and delete files that name a file outside the store which the state lacks. */

@@ -17,6 +17,7 @@ import io.tidemark.iceberg.metadata.PositionDeletes;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -74,6 +75,20 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
                         "manifests of the source",
                         () -> new IcebergCensus(manifests, scheduler)
                                 .take(SnapshotParser.fromJson(listing), share, shares));
+    }
+
+    /** Equality deletes spare the rows of their own commit, and position deletes do not. */
+    @Override
+    public boolean applies(SourceFile deletes, String dataLocation, Provenance data) {
+        boolean samePartition = deletes.provenance().partition().equals(data.partition());
+        long sequence = deletes.provenance().sequence();
+        if (!deletes.deletesByPosition()) {
+            return data.sequence() < sequence && (samePartition || deletes.deletesEverywhere());
+        }
+        return data.sequence() <= sequence
+                && (deletes.referenced() instanceof String name
+                        ? name.equals(data.nameOf(dataLocation))
+                        : samePartition);
     }
 
     @Override

@@ -63,12 +63,12 @@ final class FollowMutations {
                     new Edit("Mirror", "entries, changed); expireEarlierSnapshots();", "entries, changed);")),
             new Mutation(
                     "follow-own-rows",
-                    "Equality deletes spare the rows of their own commit",
-                    "Apply them at an equal sequence number too",
+                    "Deletes apply only where the source's rule says, so equality deletes spare the rows of their own commit",
+                    "Apply them to every file of the task",
                     new Edit(
-                            "SourceFile",
-                            "data.sequence() < provenance.sequence()",
-                            "data.sequence() <= provenance.sequence()")),
+                            "Deletion",
+                            "&& rule.applies(file, target.file().source().location(), target.provenance())",
+                            "")),
             new Mutation(
                     "follow-removed-deletes",
                     "A removed delete file makes the follower compare the whole snapshot",

@@ -17,6 +17,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
@@ -29,10 +30,6 @@ import org.roaringbitmap.RoaringBitmap;
 /** How one process sees the source: a look takes time each way, and all else is read from the store. */
 public record ModelSources(ModelSource source, Scheduler process, Dice dice) implements Sources {
     private static final int PARALLEL_READS = 8;
-
-    private static boolean applies(SourceFile deletes, SourceFile data) {
-        return deletes.appliesTo(data.location(), data.provenance());
-    }
 
     record Positions(Map<String, List<Integer>> byFile) {}
 
@@ -55,7 +52,8 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
                 List<SourceFile> added = Difference.minus(after, before, SourceFile::key);
                 List<SourceFile> standing = before.stream()
                         .filter(old -> !old.holdsRows() && after.contains(old))
-                        .filter(old -> added.stream().anyMatch(file -> file.holdsRows() && applies(old, file)))
+                        .filter(old -> added.stream()
+                                .anyMatch(file -> file.holdsRows() && applies(old, file.location(), file.provenance())))
                         .toList();
                 return Optional.of(new Difference(added, Difference.minus(before, after, SourceFile::key), standing));
             }
@@ -83,8 +81,17 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
                                 .toList(),
                         deletes,
                         file -> deletes.stream()
-                                .filter(some -> applies(some, file))
+                                .filter(some -> applies(some, file.location(), file.provenance()))
                                 .toList());
+            }
+
+            @Override
+            public boolean applies(SourceFile deletes, String dataLocation, Provenance data) {
+                Provenance own = deletes.provenance();
+                return deletes.deletesByPosition()
+                        || (data.sequence() < own.sequence()
+                                && (deletes.deletesEverywhere()
+                                        || data.partition().equals(own.partition())));
             }
 
             private List<SourceFile> filesAt(String listing) {

@@ -1,0 +1,64 @@
+# A followed table believed its writers
+
+Stock ClickHouse lists a manifest as adding one file, however many it has. A table of 3,000,001 rows was followed as 1,046,545, and `verify` called it exact, because it compared the index only with the table.
+
+## What was believed
+
+| Claim | Used to | Now |
+| --- | --- | --- |
+| A list's count of added files | Stop reading a manifest early | Every entry is read |
+| The counts of old and new manifests agreeing | Leave merged manifests unread | Their entries are compared |
+| Counts of 0 added and 0 existing | Skip the manifest | It is read |
+| An entry's `record_count` of 0 | Skip the file, also one of deletes | The file is opened, and kept even if it is empty |
+| Any other `record_count`, a vector's count, the size of a delete file | Refuse the table when the file disagreed | The file decides |
+| The summary's `added-data-files` | Notice a reused path in format version 1 | The entries that are marked as added are counted |
+| A delete manifest's sequence number | Skip it when looking for deletes that apply to a rewrite | The highest of its entries |
+
+Counts still spread work over tasks, where a wrong one costs only time. What the specification makes an entry inherit from its list is no claim, since it has no other source.
+The data file that a position delete names in its entry is believed, as by every reader.
+
+## Merged manifests
+
+The counts were believed for a reason: every hundredth append merges up to 240,000 entries, and [reading both sides](following-a-table.md) had cost 8.3 s at p99.
+
+| Option | Verdict |
+| --- | --- |
+| Read the new entries until an old one comes | Rests on the writer's order, and cannot see a removal. |
+| Decode both sides into entries, as at first | 600 bytes an entry, and a call to the file system for each path. That forced a limit of 400,000, beyond which the whole table was compared. |
+| **Compare 64-bit hashes of the raw entries, and describe only those that differ** | Chosen. A worker caches 8 bytes an entry and the first 256 entries, so a usual commit reads its manifest once. |
+
+With 240,000 files, 7 snapshots a second and three merges, `interop/bench follow` made no full comparison. A file was covered after 1.05 s at p99, and a snapshot took 40 ms of CPU.
+Believing the counts had given 0.6 s and 36 ms. These are single runs on different days, and this one had four cores of a busy machine.
+
+## An entry is not a path
+
+Two spellings of one path lead to one location, and a delete of `file:/x` took `file:///x` too. Storing each path as written would double the longest string that a file has, on any table of `s3a:` paths.
+So a provenance has a hash of the path, which is 0 where the path is the location. A table from 0.4.0 learns the hashes in one record at level 4. Treating them as new entries would have indexed every file again.
+
+A plan and an index still meet by location, since removed files keep no provenance. That can only keep a file too many. Copies of rows need the entry's partition, so none is made of a location that is listed twice.
+
+## The second opinion
+
+| Option | Verdict |
+| --- | --- |
+| Iceberg's planner | It skips a manifest with counts of 0, and drops equality deletes by bounds. The counts can be hidden from it and the bounds cannot, so it would disagree with a right table for ever. |
+| The follower's own full comparison | It had shared the skip of files with no rows, and would share the next such fault. |
+| **A census with its own loop over the manifests and its own matching of deletes** | Chosen. It is about 100 lines, and uses no cache, index, vector or earlier snapshot. It shares the decoding of entries and delete files. |
+
+A worker returns a count and a hash of each file's dead positions, so the server holds about 100 bytes a file. The mending takes its list from the census too. So it works while the follower's reader is still wrong, which `SourceClaimsTest` shows for six kinds of fault.
+
+A check costs one read of the manifests, and of the key columns under equality deletes. A fixed interval suits no range of sizes, so the pause is 200 times the last check and at least 10 minutes. A table that has not changed is not checked.
+My first version called a table wrong if it lacked a file that really was empty, as every table from 0.4.0 does. That would have expired its history for nothing.
+
+## Snapshots that 0.4.0 took in
+
+A later compaction can heal the latest snapshot and leave earlier ones wrong.
+
+| Option | Verdict |
+| --- | --- |
+| Expire all history at the upgrade | Nearly every table is right, and [this was a bug before](an-upgrade-expired-followed-history.md). |
+| Compare a snapshot when it is first read | Plans name the current snapshot, so during an upgrade each would wait for a whole comparison. |
+| Compare all of them | An hour at 6.7 commits a second is 24,000 comparisons. |
+| **Compare from the newest back, for 10 minutes of work, and expire the rest** | Chosen. A small table keeps everything, and a large busy one loses time travel to before the upgrade. |
+
+A 0.4.0 worker may still take a task until the level is 4, so only a comparison at that level is recorded.
