@@ -13,3 +13,6 @@ Writers that go on retrying can take the room first. An S3 store that refuses wr
 **Cost.** 2 MiB in the log's store. A put of 256 KiB, a delete and a listing for each requested `clean`.
 
 **Test.** `ReserveTest`.
+
+**Later: the background deleted nothing.** A round rewrites due runs before it lists garbage, so on a full store it failed there each time, and the expired files that would have made room stayed. Only a requested `clean` went on to delete what
+needs no rewrite. A background round now does so too, after any failure. `FailingRewriteTest` showed it before the fix.

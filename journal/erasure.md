@@ -40,7 +40,7 @@ Rewriting an imported file does not erase its row, because the original stays. I
 removes the row's index entries. With the default period and scattered updates it would copy 120 TB in ten days, unasked. So it
 happens only on a purge, or if the owner chose `erase_seconds`. Tables of the first release keep the promise they were made with.
 The limit is that a dead row's index entries stay as long as its imported file does. Dropping entries by vector in a merge would
-end that, and was not built.
+end that, and [was built later](entries-of-erased-rows.md).
 
 ## Spreading the work
 

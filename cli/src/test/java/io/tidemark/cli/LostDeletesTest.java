@@ -2,6 +2,7 @@ package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.store.Twins;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,12 +104,25 @@ class LostDeletesTest {
     }
 
     @Test
+    void aRowThatComesBackHasItsErasedEntryAgain() throws IOException {
+        site.shell.ok("index create t id --name sorted --layout sorted");
+        site.shell.ok("delete t --key 1");
+        foldAndClean();
+
+        String lost = lose(".vectors");
+
+        site.shell.ok("repair t --give-up " + lost);
+
+        assertThat(site.ids("lookup t sorted 1")).containsExactly(1L);
+    }
+
+    @Test
     void manifestsTellOtherDeadRowsFromAsManyThatWereGivenUp() throws IOException {
         site.shell.ok("delete t --key 1");
         foldAndClean();
         site.shell.ok("export t before");
         Path vector = newest(".vectors");
-        Files.delete(vector);
+        deleteWithItsTwin(vector);
         site.shell.ok("repair t --give-up " + vector);
         site.shell.ok("delete t --key 2");
 
@@ -193,6 +207,8 @@ class LostDeletesTest {
         site.close();
         Files.move(vector, folder.resolve("vector"));
         Files.move(shard, folder.resolve("shard"));
+        deleteWithItsTwin(vector);
+        deleteWithItsTwin(shard);
         start();
 
         site.shell.fails(
@@ -330,9 +346,14 @@ class LostDeletesTest {
     private String lose(String ending) throws IOException {
         site.close();
         Path object = newest(ending);
-        Files.delete(object);
+        deleteWithItsTwin(object);
         start();
         return folder.resolve("store").relativize(object).toString();
+    }
+
+    private static void deleteWithItsTwin(Path object) throws IOException {
+        Files.deleteIfExists(object);
+        Files.deleteIfExists(Path.of(Twins.of(object.toString())));
     }
 
     private Path newest(String ending) {

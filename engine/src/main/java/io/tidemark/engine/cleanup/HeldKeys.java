@@ -5,8 +5,10 @@ import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import io.tidemark.store.Upload;
 import io.tidemark.timeline.change.KeysMoved;
 import io.tidemark.timeline.state.Pin;
@@ -74,13 +76,21 @@ record HeldKeys(Term term) {
         }
     }
 
-    /** It is read back, since the original is deleted on the strength of it. */
     private KeysRef copy(Job job, KeysRef keys) {
         Slice copy = new Slice(
                 job.output().names(term.node(), "keys").get(), 0, keys.slice().length());
+        Twins.either(() -> copy(keys, keys.slice(), copy), () -> copy(keys, Twins.of(keys.slice()), copy));
+        copy(keys, copy, Twins.of(copy));
+        return new KeysRef(copy, keys.count());
+    }
+
+    /** It is read back, since the original is deleted on the strength of it. */
+    private Slice copy(KeysRef keys, Slice from, Slice copy) {
+        // Rot must not be copied, while the other copy may be sound.
+        Readers.of(term.node()).afresh().keySets().requireSound(new KeysRef(from, keys.count()));
         CRC32C written = new CRC32C();
         try (Upload upload = term.node().store().upload(copy.location())) {
-            read(keys.slice(), bytes -> {
+            read(from, bytes -> {
                 upload.write(bytes, 0, bytes.length);
                 written.update(bytes);
             });
@@ -91,7 +101,7 @@ record HeldKeys(Term term) {
         if (stored.getValue() != written.getValue()) {
             throw ErrorCode.UNAVAILABLE.error("The store did not keep the keys in " + copy.location());
         }
-        return new KeysRef(copy, keys.count());
+        return copy;
     }
 
     private void read(Slice slice, Consumer<byte[]> reader) {

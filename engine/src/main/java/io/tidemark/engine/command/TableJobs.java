@@ -18,6 +18,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.repair.Digests;
 import io.tidemark.engine.repair.LostKeys;
+import io.tidemark.engine.repair.TwinRepair;
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.verify.DuplicateReport;
@@ -58,6 +59,7 @@ public final class TableJobs {
     private final Rounds expireRounds;
     private final Rounds cleanRounds;
     private final Rounds erasureRounds;
+    private final Rounds twinRounds;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
     public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
@@ -78,6 +80,7 @@ public final class TableJobs {
         Duration speculation = cleanInterval().minus(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR));
         this.expireRounds = new Rounds(term, speculation);
         this.cleanRounds = new Rounds(term, Duration.ZERO);
+        this.twinRounds = new Rounds(term, speculation);
         this.erasureRounds = new Rounds(term, Duration.ofHours(1));
     }
 
@@ -110,6 +113,12 @@ public final class TableJobs {
             }
         });
         lifetime.repeat("Cleaning" + table, () -> untilDue(cleanRounds), this::cleanIfDue);
+        TwinRepair twins = new TwinRepair(term);
+        lifetime.repeat("Checking the twins of" + table, () -> untilDue(twinRounds), () -> {
+            if (twinRounds.due(cleanInterval())) {
+                twinRounds.run(twins::round);
+            }
+        });
         checkpoints.start();
         cleanup.start();
     }
@@ -172,7 +181,7 @@ public final class TableJobs {
         try {
             return cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
         } catch (TidemarkException e) {
-            if (effort == Effort.BACKGROUND || e.code() != ErrorCode.UNAVAILABLE || !deleteUnnamed(effort)) {
+            if ((effort != Effort.BACKGROUND && e.code() != ErrorCode.UNAVAILABLE) || !deleteUnnamed(effort)) {
                 throw e;
             }
             return cleanRounds.call(() -> cleanup.mark(retention, furthestHorizon, effort));
@@ -182,7 +191,11 @@ public final class TableJobs {
     /** Returns whether anything was deleted. */
     private boolean deleteUnnamed(Effort effort) {
         Cleanup.Doomed unnamed = cleanRounds.call(() -> cleanup.markUnnamed(effort));
-        cleanup.sweep(unnamed);
+        if (effort == Effort.BACKGROUND) {
+            sweepBehindACheckpoint(unnamed);
+        } else {
+            cleanup.sweep(unnamed);
+        }
         return !unnamed.locations().isEmpty();
     }
 

@@ -25,6 +25,7 @@ public record LivenessRepair(Term term) {
 
     /** Returns the damage that is left. */
     public List<DamagedObjectException> mend() {
+
         TableState state = term.confirmedState();
         List<DamagedObjectException> damaged = new LivenessObjects(state)
                 .damaged(term.node(), term.readFaults()).stream()
@@ -41,6 +42,7 @@ public record LivenessRepair(Term term) {
             }
         }
         Set<String> left = stillNeeded(lost.stream());
+        new TwinRepair(term).mendAllBut(left);
         return damaged.stream()
                 .filter(damage -> left.contains(damage.location()))
                 .toList();

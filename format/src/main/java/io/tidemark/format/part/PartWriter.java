@@ -54,7 +54,7 @@ public final class PartWriter {
             Iterator<Object[]> rows,
             int earlierRows) {
         List<Column> columns = kind.columns(schema);
-        Placement placement = new Placement(store, scheduler);
+        Placement placement = new Placement(store, scheduler, kind);
         CompletableFuture<UploadName> name = table.thenApply(placement::choose);
         CompletableFuture<String> location =
                 table.thenCombine(name, (spec, chosen) -> new TablePaths(spec.id()).upload(chosen, "parquet"));
@@ -67,7 +67,7 @@ public final class PartWriter {
                 TableSpec spec = scheduler.await(table);
                 SidecarBuilder sidecar = new SidecarBuilder(spec, kind, columns);
                 feed.read(sidecar::add);
-                return storeSidecar(spec, scheduler.await(name), sidecar, columns, encoded);
+                return storeSidecar(placement, spec, scheduler.await(name), sidecar, columns, encoded);
             });
             ParquetWriter file = kind == PartKind.ROWS && rows.hasNext() ? new ParquetWriter(columns, upload) : null;
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
@@ -95,6 +95,7 @@ public final class PartWriter {
     }
 
     private PartToken storeSidecar(
+            Placement placement,
             TableSpec table,
             UploadName name,
             SidecarBuilder builder,
@@ -106,10 +107,10 @@ public final class PartWriter {
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {
-            store.put(token.sidecarLocation(), sidecar);
+            placement.putSidecar(token, sidecar);
             return token;
         }
-        return new Placement(store, scheduler).put(table, token, file.movable().get(), sidecar);
+        return placement.put(table, token, file.movable().get(), sidecar);
     }
 
     private static int countRow(int earlierRows) {

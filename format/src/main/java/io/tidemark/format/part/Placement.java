@@ -2,6 +2,7 @@ package io.tidemark.format.part;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Twins;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Chooses the name of a part, and so its stores. A part that is still in memory moves on if one of them limps. */
-record Placement(ObjectStore store, Scheduler scheduler) {
+record Placement(ObjectStore store, Scheduler scheduler, PartKind kind) {
     private static final int ATTEMPTS = 3;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -19,7 +20,11 @@ record Placement(ObjectStore store, Scheduler scheduler) {
         return store.health()
                 .choose(
                         () -> new UploadName(table.instant(), scheduler.uniqueName()),
-                        name -> List.of(paths.upload(name, "parquet"), paths.upload(name, "part")));
+                        name -> List.of(
+                                kind == PartKind.DELETES
+                                        ? Twins.of(paths.upload(name, "part"))
+                                        : paths.upload(name, "parquet"),
+                                paths.upload(name, "part")));
     }
 
     /** Returns the token whose objects are all stored. Those of an abandoned attempt are garbage, as any uncommitted part is. */
@@ -31,9 +36,23 @@ record Placement(ObjectStore store, Scheduler scheduler) {
         return token;
     }
 
+    /** For a part whose data file, if any, is stored apart. */
+    void putSidecar(PartToken token, byte[] sidecar) {
+        scheduler.map(sidecarsOf(token), 2, location -> {
+            store.put(location, sidecar);
+            return location;
+        });
+    }
+
+    /** The keys of rows can be read again from their file, but those of deletes cannot. */
+    private List<String> sidecarsOf(PartToken token) {
+        String location = token.sidecarLocation();
+        return kind == PartKind.DELETES ? List.of(location, Twins.of(location)) : List.of(location);
+    }
+
     private boolean tryPut(PartToken token, byte[] data, byte[] sidecar, boolean last) {
         Map<String, CompletableFuture<?>> puts = new LinkedHashMap<>();
-        puts.put(token.sidecarLocation(), scheduler.start(() -> store.put(token.sidecarLocation(), sidecar)));
+        sidecarsOf(token).forEach(location -> puts.put(location, scheduler.start(() -> store.put(location, sidecar))));
         if (token.dataSize() > 0) {
             puts.put(token.dataLocation(), scheduler.start(() -> store.put(token.dataLocation(), data)));
         }

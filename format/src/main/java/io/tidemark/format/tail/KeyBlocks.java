@@ -80,6 +80,13 @@ final class KeyBlocks {
         return found;
     }
 
+    /** {@code bytes} are those of the blocks from {@code first} up to {@code end}. */
+    void check(int first, int end, byte[] bytes) {
+        for (int block = first; block < end; block++) {
+            KeySetFormat.checkBlock(sealed(block, bytes, starts[first]), location);
+        }
+    }
+
     KeyBatch open(int block, byte[] bytes, long from) {
         int keys = Math.min(KeySetFormat.KEYS_PER_BLOCK, count - block * KeySetFormat.KEYS_PER_BLOCK);
         return KeySetFormat.openBlock(sealed(block, bytes, from), keys, location);

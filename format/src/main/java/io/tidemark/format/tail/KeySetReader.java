@@ -13,10 +13,12 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.run.Search;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads the hashes of key sets, and the real keys at chosen positions. */
@@ -43,10 +45,12 @@ public final class KeySetReader {
 
     /** The hash of each key, in row order. */
     public long[] hashes(KeysRef keys) {
-        return hashes(
+        return fromEither(
                 keys,
-                read(keys, 0, KeySetFormat.hashesLength(keys.count())),
-                keys.slice().location());
+                copy -> hashes(
+                        copy,
+                        read(copy, 0, KeySetFormat.hashesLength(copy.count())),
+                        copy.slice().location()));
     }
 
     /** For each part, the keys at positions that never descend. */
@@ -63,6 +67,10 @@ public final class KeySetReader {
 
     /** The keys at positions that never descend. */
     public List<byte[]> keys(KeysRef keys, int[] positions) {
+        return fromEither(keys, copy -> keysIn(copy, positions));
+    }
+
+    private List<byte[]> keysIn(KeysRef keys, int[] positions) {
         KeyBlocks blocks = cache.get(
                 new BlocksKey(keys.slice()),
                 () -> blocks(keys, keys.slice().length() <= MAX_BYTES_TO_KEEP),
@@ -86,14 +94,12 @@ public final class KeySetReader {
 
     /** Gives the keys from one position up to another, in bounded memory and past the cache. */
     public void forEachKey(KeysRef keys, int from, int to, KeyVisitor visitor) {
-        KeyBlocks blocks = blocks(keys, keys.slice().length() <= MAX_BYTES_TO_KEEP);
+        KeyBlocks blocks = fromEither(keys, copy -> blocks(copy, copy.slice().length() <= MAX_BYTES_TO_KEEP));
         int endBlock = blockOf(to - 1) + 1;
         for (int first = blockOf(from), end; first < endBlock; first = end) {
             long start = blocks.start(first);
-            end = Search.first(first + 1, endBlock, next -> blocks.start(next + 1) - start > MAX_READ_BYTES);
-            byte[] bytes = blocks.whole()
-                    ? blocks.all()
-                    : read(keys, KeySetFormat.hashesLength(keys.count()) + start, blocks.start(end) - start);
+            end = endOfRead(blocks, first, endBlock);
+            byte[] bytes = blocks.whole() ? blocks.all() : readBlocks(keys, blocks, first, end);
             for (int block = first; block < end; block++) {
                 KeyBatch batch = blocks.open(block, bytes, blocks.whole() ? 0 : start);
                 int before = block * KeySetFormat.KEYS_PER_BLOCK;
@@ -102,6 +108,41 @@ public final class KeySetReader {
                 }
             }
         }
+    }
+
+    /** Reads all of this very copy. */
+    public void requireSound(KeysRef keys) {
+        hashes(
+                keys,
+                read(keys, 0, KeySetFormat.hashesLength(keys.count())),
+                keys.slice().location());
+        KeyBlocks blocks = blocks(keys, false);
+        int endBlock = blockOf(keys.count() - 1) + 1;
+        for (int first = 0, end; first < endBlock; first = end) {
+            end = endOfRead(blocks, first, endBlock);
+            checkedBlocks(keys, blocks, first, end);
+        }
+    }
+
+    private static int endOfRead(KeyBlocks blocks, int first, int endBlock) {
+        return Search.first(first + 1, endBlock, next -> blocks.start(next + 1) - blocks.start(first) > MAX_READ_BYTES);
+    }
+
+    /** They are checked here, since a visitor cannot be given its keys again. */
+    private byte[] readBlocks(KeysRef keys, KeyBlocks blocks, int first, int end) {
+        return fromEither(keys, copy -> checkedBlocks(copy, blocks, first, end));
+    }
+
+    private byte[] checkedBlocks(KeysRef keys, KeyBlocks blocks, int first, int end) {
+        long start = blocks.start(first);
+        byte[] bytes = read(keys, KeySetFormat.hashesLength(keys.count()) + start, blocks.start(end) - start);
+        blocks.check(first, end, bytes);
+        return bytes;
+    }
+
+    private static <T> T fromEither(KeysRef keys, Function<KeysRef, T> read) {
+        return Twins.either(
+                () -> read.apply(keys), () -> read.apply(new KeysRef(Twins.of(keys.slice()), keys.count())));
     }
 
     private static boolean joins(KeyBlocks blocks, int block, long from, long to) {

@@ -5,6 +5,7 @@ import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -114,7 +115,7 @@ final class DeleteLogFormat {
             Arrays.stream(ends).forEach(body::putInt);
         }));
         Arrays.stream(sections).forEach(all::put);
-        store.put(location, all.array());
+        Twins.put(store, location, all.array());
         int headLength = IntStream.of(all.capacity(), ends[blocks - 1])
                 .filter(length -> length <= MOST_HEAD_BYTES)
                 .findFirst()

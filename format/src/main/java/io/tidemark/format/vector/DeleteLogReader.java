@@ -12,6 +12,7 @@ import io.tidemark.store.Excerpt;
 import io.tidemark.store.JoinedReads;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -246,7 +247,10 @@ public final class DeleteLogReader {
     }
 
     private DeleteLogFormat.Head readHead(DeleteLogShard shard) {
-        return DeleteLogFormat.Head.parse(shard, store.read(shard.slice().slice(0, shard.headLength())));
+        Slice head = shard.slice().slice(0, shard.headLength());
+        return Twins.either(
+                () -> DeleteLogFormat.Head.parse(shard, store.read(head)),
+                () -> DeleteLogFormat.Head.parse(shard, store.read(Twins.of(head))));
     }
 
     private static long memoryBytes(DeleteLogFormat.Head head) {
@@ -266,27 +270,54 @@ public final class DeleteLogReader {
                 missing.computeIfAbsent(head.shard().slice(), shard -> new ArrayList<>())
                         .add(i);
             } else {
-                bodies[i] = head.open(number, sealed);
+                // A head is cached with sections that nobody has checked yet, and may have come from either copy.
+                Slice place = head.sliceOf(number);
+                bodies[i] = Twins.either(
+                        () -> head.open(number, sealed),
+                        () -> Twins.either(
+                                () -> head.open(number, store.read(place)),
+                                () -> head.open(number, store.read(Twins.of(place)))));
             }
         }
         scheduler.map(List.copyOf(missing.entrySet()), PARALLEL_SHARDS, ofShard -> {
             List<Slice> parts = ofShard.getValue().stream()
                     .map(i -> sections.get(i).head().sliceOf(sections.get(i).number()))
                     .toList();
-            List<ByteBuffer> read = keep
-                    ? store.readParts(new Excerpt(ofShard.getKey(), null, parts), scheduler)
-                    : JoinedReads.DISTANT.read(store, null, parts, scheduler);
-            for (int part = 0; part < parts.size(); part++) {
-                byte[] sealed = new byte[read.get(part).remaining()];
-                read.get(part).duplicate().get(sealed);
-                int i = ofShard.getValue().get(part);
-                bodies[i] = sections.get(i).head().open(sections.get(i).number(), sealed);
-                if (keep) {
-                    cache.put(new SectionKey(parts.get(part)), sealed, sealed.length);
-                }
-            }
+            List<Section> wanted =
+                    ofShard.getValue().stream().map(sections::get).toList();
+            Iterator<ByteBuffer> opened = Twins.either(
+                            () -> open(
+                                    wanted,
+                                    keep
+                                            ? store.readParts(new Excerpt(ofShard.getKey(), null, parts), scheduler)
+                                            : JoinedReads.DISTANT.read(store, null, parts, scheduler),
+                                    keep),
+                            () -> open(
+                                    wanted,
+                                    JoinedReads.DISTANT.read(
+                                            store,
+                                            null,
+                                            parts.stream().map(Twins::of).toList(),
+                                            scheduler),
+                                    keep))
+                    .iterator();
+            ofShard.getValue().forEach(i -> bodies[i] = opened.next());
             return ofShard;
         });
         return Arrays.asList(bodies);
+    }
+
+    private List<ByteBuffer> open(List<Section> sections, List<ByteBuffer> read, boolean keep) {
+        List<ByteBuffer> bodies = new ArrayList<>();
+        for (Section section : sections) {
+            ByteBuffer bytes = read.get(bodies.size());
+            byte[] sealed = new byte[bytes.remaining()];
+            bytes.duplicate().get(sealed);
+            bodies.add(section.head().open(section.number(), sealed));
+            if (keep) {
+                cache.put(new SectionKey(section.head().sliceOf(section.number())), sealed, sealed.length);
+            }
+        }
+        return bodies;
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.format.vector;
 
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class VectorPack {
 
     public void write(ObjectStore store) {
         // A huge file's vector comes alone, and a copy of it might not fit.
-        store.put(location, vectors.size() == 1 ? vectors.get(0) : joined());
+        Twins.put(store, location, vectors.size() == 1 ? vectors.get(0) : joined());
     }
 
     private byte[] joined() {

@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.JoinedReads;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Reads deletion vectors through the cache. */
 public final class VectorReader {
@@ -34,7 +36,7 @@ public final class VectorReader {
     }
 
     public DeletionVector read(Slice slice) {
-        return read(slice, () -> store.read(slice));
+        return read(slice, () -> Twins.either(() -> fetch(slice), () -> fetch(Twins.of(slice))));
     }
 
     /** Neighbours in a pack share a request. */
@@ -52,23 +54,38 @@ public final class VectorReader {
             }
         }
         scheduler.map(List.copyOf(missingByPack.values()), PARALLEL_PACKS, missing -> {
-            Iterator<ByteBuffer> fetched = JoinedReads.DISTANT
-                    .read(store, null, missing.stream().map(slices::get).toList(), scheduler)
+            List<Slice> wanted = missing.stream().map(slices::get).toList();
+            Iterator<DeletionVector> found = Twins.either(
+                            () -> readJoined(wanted, slice -> slice, scheduler),
+                            () -> readJoined(wanted, Twins::of, scheduler))
                     .iterator();
-            for (int i : missing) {
-                ByteBuffer bytes = fetched.next();
-                vectors[i] =
-                        read(slices.get(i), () -> Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()));
-            }
+            missing.forEach(i -> vectors[i] = found.next());
             return missing;
         });
         return Arrays.asList(vectors);
     }
 
-    private DeletionVector read(Slice slice, Supplier<byte[]> bytes) {
-        return cache.get(
-                new VectorKey(slice),
-                () -> DeletionVector.decode(bytes.get(), slice.location()),
-                DeletionVector::memoryBytes);
+    private List<DeletionVector> readJoined(List<Slice> ofOnePack, UnaryOperator<Slice> copy, Scheduler scheduler) {
+        Iterator<ByteBuffer> fetched = JoinedReads.DISTANT
+                .read(store, null, ofOnePack.stream().map(copy).toList(), scheduler)
+                .iterator();
+        return ofOnePack.stream()
+                .map(slice -> {
+                    ByteBuffer bytes = fetched.next();
+                    return read(
+                            slice,
+                            () -> DeletionVector.decode(
+                                    Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()),
+                                    slice.location()));
+                })
+                .toList();
+    }
+
+    private DeletionVector fetch(Slice slice) {
+        return DeletionVector.decode(store.read(slice), slice.location());
+    }
+
+    private DeletionVector read(Slice slice, Supplier<DeletionVector> load) {
+        return cache.get(new VectorKey(slice), load::get, DeletionVector::memoryBytes);
     }
 }

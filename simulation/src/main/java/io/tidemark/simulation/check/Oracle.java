@@ -230,7 +230,7 @@ public final class Oracle implements StoreWatcher {
                         .toList();
         return objects.list(state().paths().root(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
-                .filter(location -> !neededAt(state().instant()).contains(location))
+                .filter(location -> !neededAt(state().instant()).contains(location.replaceFirst("\\.twin$", "")))
                 .filter(location -> !location.startsWith(state().paths().released()))
                 .filter(location -> !noteOfAges.contains(location))
                 .filter(location -> !isStatisticsOfItsFiles(location))

@@ -5,11 +5,15 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
@@ -35,8 +39,12 @@ public final class Losses {
 
     public void tryOne() {
         if (!table.header().dropped()) {
-            List<Runnable> kinds =
-                    List.of(this::loseNewestSlots, this::loseCatalogEntry, this::loseBoundary, this::loseFence);
+            List<Runnable> kinds = List.of(
+                    this::loseNewestSlots,
+                    this::loseCatalogEntry,
+                    this::loseRecordOfDeletes,
+                    this::loseBoundary,
+                    this::loseFence);
             cluster.world().dice().oneOf(kinds).run();
             new Setbacks(client.process(), cluster.world().dice(), table.header()).tryOne();
         }
@@ -68,6 +76,27 @@ public final class Losses {
                         "create",
                         (server, host) -> server.createTable(new TableDefinition(
                                 table.name(), table.schema(), table.header().retention()))));
+    }
+
+    /** Either copy may go, and a repair must bring it back. */
+    private void loseRecordOfDeletes() {
+        List<String> twinned =
+                NamedObjects.twinned(table).map(Slice::location).distinct().toList();
+        if (twinned.isEmpty()) {
+            return;
+        }
+        String object = cluster.world().dice().oneOf(twinned);
+        if (!cluster.stores(Twins.of(object))) {
+            return;
+        }
+        String lost = cluster.world().dice().oneOf(List.of(object, Twins.of(object)));
+        cluster.oracle().sabotage(lost);
+        cluster.oracle().auditEverything();
+        insist(() -> client.execute(new Repair(List.of(), false, false)));
+        Violation.unless(
+                cluster.stores(lost)
+                        || NamedObjects.of(cluster.oracle().state()).noneMatch(lost::equals),
+                () -> "A repair left " + lost + " lost");
     }
 
     private void loseBoundary() {

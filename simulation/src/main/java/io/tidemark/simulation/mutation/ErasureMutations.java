@@ -2,7 +2,7 @@ package io.tidemark.simulation.mutation;
 
 import java.util.List;
 
-/** The rules by which erasure takes nothing that can still be read. */
+/** The rules by which erasure takes nothing that can still be read, and no delete is undone. */
 final class ErasureMutations {
     static final List<Mutation> ALL = List.of(
             new Mutation(
@@ -11,6 +11,31 @@ final class ErasureMutations {
                     "Erase those of all dead rows",
                     new Edit("EntryErasure", "Math.min(state.horizon(), file.foldedThrough())", "file.foldedThrough()"),
                     new Edit("MergeBegun", "entries.through() <= state.horizon() &&", "")),
+            new Mutation(
+                    "twin-written",
+                    "A deletion vector is stored twice",
+                    "Write no twin",
+                    new Edit("VectorPack", "Twins.put(store, location,", "store.put(location,")),
+            new Mutation(
+                    "twin-of-log",
+                    "So is the delete log",
+                    "Write no twin",
+                    new Edit("DeleteLogFormat", "Twins.put(store, location,", "store.put(location,")),
+            new Mutation(
+                    "twin-of-keys",
+                    "So are the keys of deletes",
+                    "Upload them once",
+                    new Edit("Placement", "List.of(location, Twins.of(location))", "List.of(location)")),
+            new Mutation(
+                    "twin-kept",
+                    "A twin stays for as long as its object",
+                    "Take it for garbage",
+                    new Edit("NamedObjects", "Stream.of(slice, Twins.of(slice))", "Stream.of(slice)")),
+            new Mutation(
+                    "twin-mended",
+                    "A lost copy is written again from the other",
+                    "Leave it lost",
+                    new Edit("TwinRepair", "sound.size() == 1", "false")),
             new Mutation(
                     "erased-noted",
                     "An index knows exactly which entries it lacks",

@@ -133,10 +133,7 @@ final class SettlingMutations {
                     "log-named",
                     "Cleanup spares the delete log",
                     "Leave it out of what a state names",
-                    new Edit(
-                            "NamedObjects",
-                            "Stream.of(vectors, keys, deletes, entries)",
-                            "Stream.of(vectors, keys, entries)")));
+                    new Edit("NamedObjects", "DeleteLogShard::slice)", "DeleteLogShard::slice).limit(0)")));
 
     private SettlingMutations() {}
 }

@@ -269,7 +269,7 @@ class UnreadableObjectTest {
             story.write(row(1, "again"));
             story.compact();
             long horizon = story.state().horizon();
-            Predicate<String> vectors = location -> location.endsWith(".vectors");
+            Predicate<String> vectors = location -> location.contains(".vectors");
             breakReads(story, vectors, withAReply);
             story.cluster
                     .faults()

@@ -1,0 +1,50 @@
+package io.tidemark.store;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ThrottledException;
+import io.tidemark.core.TidemarkException;
+import java.util.function.Supplier;
+
+/**
+ * What records deletes cannot be made again, and its loss brings rows back. So each such object has a twin: the same bytes,
+ * under its name with a suffix. An object of an earlier release may have none yet.
+ */
+public final class Twins {
+    private static final String SUFFIX = ".twin";
+
+    private Twins() {}
+
+    public static String of(String location) {
+        return location + SUFFIX;
+    }
+
+    public static Slice of(Slice slice) {
+        return new Slice(of(slice.location()), slice.offset(), slice.length());
+    }
+
+    public static void put(ObjectStore store, String location, byte[] bytes) {
+        store.put(location, bytes);
+        store.put(of(location), bytes);
+    }
+
+    /**
+     * Each read must also check its bytes. A bad sector looks like an outage, so that too leads to the twin. Damage is thrown
+     * only if both have it, and then under the first one's name.
+     */
+    public static <T> T either(Supplier<T> fromFirst, Supplier<T> fromTwin) {
+        try {
+            return fromFirst.get();
+        } catch (TidemarkException first) {
+            boolean damaged = first instanceof DamagedObjectException;
+            if (!damaged && (first.code() != ErrorCode.UNAVAILABLE || first instanceof ThrottledException)) {
+                throw first;
+            }
+            try {
+                return fromTwin.get();
+            } catch (TidemarkException second) {
+                throw damaged && !(second instanceof DamagedObjectException) ? second : first;
+            }
+        }
+    }
+}
