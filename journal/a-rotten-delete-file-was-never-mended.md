@@ -11,6 +11,7 @@ Checking them at each load lost, since writers load too and a table can have one
 
 **Cost.** Plans read each of their delete files once a minute, which their readers do anyway. A server that has not seen the file before also encodes it. `repair` works out the dead rows of a table that has manifests. Not timed.
 
-**Left.** A reader of an earlier snapshot's manifests fails on a rotten file that the current one does not share, until that snapshot expires.
+**Earlier snapshots** were left out at first, so their readers failed until they expired. A busy table retains 24,000, and a look for each one's lists would take several requests. So `repair` lists the folder once,
+and goes through the snapshots whose lists it finds there.
 
 **Tests.** `LostDeletesTest.aRepairWritesADeleteFileOfTheManifestsAgain`, `MetadataFolderTest.theNextRoundOfPlansMendsARottenOrLostDeleteFile`, and the tester's script.

@@ -168,6 +168,12 @@ class LostDeletesTest {
         Files.delete(deletes);
         site.shell.ok("repair t");
         assertThat(deletes).hasBinaryContent(sound);
+
+        // From here on only an earlier snapshot has it.
+        site.shell.ok("delete t --key 2");
+        Files.write(deletes, rotten);
+        site.shell.ok("repair t");
+        assertThat(deletes).hasBinaryContent(sound);
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Snapshot;
@@ -248,11 +249,27 @@ final class ManifestLists {
     }
 
     private String nameOf(String kind) {
+        return prefix() + (pastMending ? "past-" : "") + kind + endingOf(table.state(), snapshot);
+    }
+
+    private static String endingOf(TableState state, Snapshot snapshot) {
         // An id that is an instant comes again after a restore.
         long id = snapshot.id() == snapshot.instant()
-                ? SnapshotIds.fingerprintAt(table.state(), snapshot.instant())
+                ? SnapshotIds.fingerprintAt(state, snapshot.instant())
                 : snapshot.id();
-        return prefix() + (pastMending ? "past-" : "") + kind + "-" + id + ".avro";
+        return "-" + id + ".avro";
+    }
+
+    /** The snapshots of which some client has been given a list of all files, the latest first. Few of a busy table's have. */
+    static List<Snapshot> listedWhole(NodeContext context, CatalogTable table) {
+        Set<String> endings = context.store().list(table.state().paths().iceberg(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> location.contains(WHOLE + "-"))
+                .map(location -> location.substring(location.lastIndexOf('-')))
+                .collect(Collectors.toSet());
+        return table.snapshots().descendingMap().values().stream()
+                .filter(snapshot -> endings.contains(endingOf(table.state(), snapshot)))
+                .toList();
     }
 
     /** Lists that releases up to 0.3.0 wrote let some readers pass, so these have other names. */

@@ -62,7 +62,7 @@ public final class TableLoader {
         }
     }
 
-    /** A load reads no delete file, since a table can have one for each data file. This reads those of the current snapshot. */
+    /** A load reads no delete file, since a table can have one for each data file. This reads those of each snapshot that has manifests. */
     public void mendDeleteFiles(Server server, String name) {
         CatalogTable table;
         try {
@@ -74,7 +74,7 @@ public final class TableLoader {
             }
             throw e;
         }
-        table.current().ifPresent(snapshot -> {
+        ManifestLists.listedWhole(context, table).forEach(snapshot -> {
             Set<String> mended = new HashSet<>();
             for (Dialect dialect : Dialect.values()) {
                 for (Audience.Manifests manifests : Audience.Manifests.values()) {
