@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 
@@ -11,6 +12,15 @@ import java.util.List;
 public record InspectFiles(String layout, Schema schema, List<SourceFile> files)
         implements SourceTask<InspectFiles.Inspected> {
     public record Inspected(List<ParquetSource> list) {}
+
+    /** Only the last task of a change is not full, and it has the allowance that gives small files their digests at once. */
+    @Override
+    public Inspected run(NodeContext node) {
+        return SourceTask.super.run(
+                files.size() < Mirror.FOOTERS_PER_TASK
+                        ? node.during(TakeIn.of(node.store(), TakeIn.FEATURE_LEVEL))
+                        : node);
+    }
 
     @Override
     public Inspected run(NodeContext node, SourceReader source) {

@@ -45,7 +45,7 @@ final class Mirror {
     /** This many entries of delete files take the heap of one data file. */
     private static final int DELETES_PER_FILE = 4;
 
-    private static final int FOOTERS_PER_TASK = 4_000;
+    static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;

@@ -96,8 +96,10 @@ public final class ParquetFiles {
 
     /** For a file of a table that others own, which has no commit to refuse. An odd value fails only its own reads. */
     public ParquetSource inspectFooter(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        return inspectForeign(
-                location, 0, FooterTurns.DECODING, file -> file.bindUnseen(schema, bind.apply(file.fields())));
+        Function<Inspection, ParquetSource> bound = file -> file.bindUnseen(schema, bind.apply(file.fields()));
+        return store instanceof TakeIn takeIn
+                ? asInput(location, () -> inTakeIn(takeIn, location, bound))
+                : inspectForeign(location, 0, FooterTurns.DECODING, bound);
     }
 
     /** For a file that a table already has, whose dead rows may hold anything. Reading a row checks it. */

@@ -70,12 +70,23 @@ class TakeInTest {
     }
 
     @Test
-    void aFollowedFileIsNeverReadWhole() throws IOException {
+    void aFollowedFileBeyondTheAllowanceIsNotReadWhole() throws IOException {
         write(50, row -> row.append("at", time(2027, 1)), Map.of());
 
         new ParquetFiles(counted, Fixture.SCHEDULER, cache).inspectFooter(NAME, SCHEMA, fields -> Binding.BY_NAME);
 
         assertThat(counted.count(RequestKind.READ)).isEqualTo(new CountingStore.Count(1, 32 << 10, 0));
+    }
+
+    @Test
+    void aFollowedFileWithinTheAllowanceGetsItsDigestAndNoCheck() throws IOException {
+        write(50, row -> row.append("at", time(2027, 1)), Map.of());
+
+        assertThat(takingIn(TakeIn.FEATURE_LEVEL)
+                        .inspectFooter(NAME, SCHEMA, fields -> Binding.BY_NAME)
+                        .digest())
+                .isNotNull();
+        assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(1);
     }
 
     @Test
