@@ -9,3 +9,19 @@
 **Cost.** One more small read every two seconds while an object is looked into. An object for which a store says `SlowDown` for ever is waited for until it is restored or deleted.
 
 **Test.** `UnreadableObjectTest.aBuildOutlastsTheThrottlingOfOneFile` and `S3BadRepliesTest.throttlingIsToldApartFromAFailure`.
+
+## It also failed a take-in
+
+`bench customer` found it with 1,200 files in six folders that each took 137 reads a second. Neither following nor an import had ended when the client gave up after a minute.
+
+A take-in reads its footers many at a time, and keeps nothing if one fails. At a prefix's limit most attempts are refused, so one of 2,400 requests was sure to be refused six times. Each repeat began again, and met the same.
+
+| Option | |
+| --- | --- |
+| More attempts for every 503 | A store that is down would take half a minute to say so, on every path. |
+| The SDK's adaptive rate | It is one rate for a client. A crowded folder of the lake would slow the log in the same bucket. |
+| Fewer footers at once | No number fits both a quick store and a prefix that others use too. |
+| Durable steps | Right, and larger. A step would still fail for one read. |
+| **Try again while other reads get through** | Chosen, for users' files and up to ten times. An outage fails as quickly as before. The same following then took 16.5 s. |
+
+`S3ThrottledReadsTest` has both cases.

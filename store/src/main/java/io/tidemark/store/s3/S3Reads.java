@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +34,11 @@ final class S3Reads {
     private static final int UNAUTHORIZED = 401;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
+    private static final int SERVICE_UNAVAILABLE = 503;
+    private static final int MOST_THROTTLED_ROUNDS = 10;
 
     private final S3Client client;
+    private final AtomicLong answered = new AtomicLong();
 
     S3Reads(S3Client client) {
         this.client = client;
@@ -85,7 +90,7 @@ final class S3Reads {
     }
 
     Optional<ObjectInfo> stat(S3Address object, String location) {
-        return S3Errors.call("read", object, () -> {
+        return outlastingThrottling(object, location, () -> {
             // Each read and commit looks for an object of the log that is absent, which only a GET can tell.
             if (LOG_FOLDERS.stream().anyMatch(location::startsWith)) {
                 return statByGet(object, location);
@@ -98,6 +103,29 @@ final class S3Reads {
                     return statByGet(object, location);
                 }
                 throw e;
+            }
+        });
+    }
+
+    /**
+     * A take-in reads all its files or none, and a few of many thousands are sure to use up their attempts at a prefix's limit.
+     * While other reads get through, that is a queue and no outage, so they try again.
+     */
+    private <T> T outlastingThrottling(S3Address object, String location, Supplier<T> read) {
+        return S3Errors.call("read", object, () -> {
+            for (int round = 1; ; round++) {
+                long answeredBefore = answered.get();
+                try {
+                    T result = read.get();
+                    answered.incrementAndGet();
+                    return result;
+                } catch (S3Exception e) {
+                    // The reply to a HEAD has no error code, so the status must do.
+                    boolean queued = e.statusCode() == SERVICE_UNAVAILABLE && answered.get() > answeredBefore;
+                    if (!queued || !Locations.isUri(location) || round == MOST_THROTTLED_ROUNDS) {
+                        throw e;
+                    }
+                }
             }
         });
     }
@@ -155,7 +183,7 @@ final class S3Reads {
             @Nullable Slice slice,
             ResponseTransformer<GetObjectResponse, T> consumer) {
         String range = slice == null ? null : rangeOf(slice);
-        return S3Errors.call("read", object, () -> {
+        return outlastingThrottling(object, location, () -> {
             try {
                 return client.getObject(
                         get -> get.bucket(object.bucket()).key(object.key()).range(range), consumer);
