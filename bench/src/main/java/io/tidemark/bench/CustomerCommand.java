@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
 final class CustomerCommand implements Callable<Integer> {
     private static final int S3_READS_PER_PREFIX = 5_500;
     private static final int CUSTOMER_CORES = 200;
+    private static final int CUSTOMER_WRITERS = 200;
     private static final Duration HOLD = Duration.ofMinutes(2);
 
     enum Load {
@@ -76,7 +77,7 @@ final class CustomerCommand implements Callable<Integer> {
     List<Load> loads = List.of(Load.values());
 
     @Option(names = "--writers", description = "Default: ${DEFAULT-VALUE}.")
-    int writers = 200;
+    int writers = CUSTOMER_WRITERS;
 
     @Option(names = "--rows-per-commit", description = "Default: ${DEFAULT-VALUE}.")
     int rowsPerCommit = 9_000;
@@ -165,9 +166,16 @@ final class CustomerCommand implements Callable<Integer> {
         try (Rig rig = new Rig(rigOptions, console, s3);
                 CustomerJob job = new CustomerJob(rig, s3, lake, workload, times)) {
             int reads = prefixReads != null ? prefixReads : S3_READS_PER_PREFIX * rig.cores() / CUSTOMER_CORES;
-            s3.limitPrefixes(reads);
+            // What writers add is read in proportion to their commits, and not to the cluster's size.
+            int laterReads =
+                    Math.max(reads, (int) (S3_READS_PER_PREFIX * Math.min(1, rate * writers / CUSTOMER_WRITERS)));
+            s3.limitPrefixes(path -> switch (Lake.Part.of(path)) {
+                case FIRST_FILES, CLUSTER_STORE -> reads;
+                case LATER_FILES, SOURCE_METADATA -> laterReads;
+            });
             Map<String, Object> facts = rig.describe();
-            facts.putAll(Map.of("store", "minio", "store_delay", true, "prefix_reads", reads));
+            facts.putAll(Map.of(
+                    "store", "minio", "store_delay", true, "prefix_reads", reads, "later_prefix_reads", laterReads));
             try {
                 CustomerJob.Result result = job.run(way);
                 return new Run(way, load, result.ok(), null, result, workload.traffic(), facts);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
@@ -70,8 +71,8 @@ public final class ImitatedS3 implements AutoCloseable {
         return "jdbc:sqlite:" + dir.resolve("catalog.db") + "?journal_mode=WAL&synchronous=OFF&busy_timeout=10000";
     }
 
-    /** Writes get the share of this that they have on S3. */
-    public void limitPrefixes(int readsPerSecond) {
+    /** By {@code /bucket/key}. Objects of one folder with the same limit share it. Writes get their share on S3 of it. */
+    public void limitPrefixes(ToIntFunction<String> readsPerSecond) {
         gateway.limitPrefixes(readsPerSecond);
     }
 
@@ -90,7 +91,7 @@ public final class ImitatedS3 implements AutoCloseable {
     /** Gives a new cluster a bucket and the catalog, and returns the lake's address. */
     URI serve(ClusterOptions.Builder cluster, String bucket) {
         // A node probes its store with a burst that does not shrink with the size of the run.
-        gateway.limitPrefixes(Integer.MAX_VALUE);
+        gateway.limitPrefixes(_ -> Integer.MAX_VALUE);
         minio.createBucket(bucket);
         try {
             Path catalog = Files.writeString(

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -57,7 +58,7 @@ final class S3Gateway implements AutoCloseable {
                     .getBytes(StandardCharsets.US_ASCII);
 
     /** S3 splits its keys as it sees fit. Here each folder is a prefix. */
-    private record Prefix(String folder, boolean reading) {}
+    private record Prefix(String folder, boolean reading, int readsPerSecond) {}
 
     private final HttpHost minio;
     private final PiecedObjects pieced;
@@ -78,7 +79,7 @@ final class S3Gateway implements AutoCloseable {
             .build();
     private final Map<Prefix, RateLimiter<Object>> limits = new ConcurrentHashMap<>();
     private final Map<String, Requests> requestsByPath = new ConcurrentHashMap<>();
-    private volatile int readsPerSecond = Integer.MAX_VALUE;
+    private volatile ToIntFunction<String> readsPerSecond = _ -> Integer.MAX_VALUE;
 
     S3Gateway(URI minio, PiecedObjects pieced, Scheduler scheduler) {
         this.minio = HttpHost.create(minio);
@@ -116,7 +117,7 @@ final class S3Gateway implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + connector.getLocalPort());
     }
 
-    void limitPrefixes(int readsPerSecond) {
+    void limitPrefixes(ToIntFunction<String> readsPerSecond) {
         this.readsPerSecond = readsPerSecond;
         limits.clear();
     }
@@ -138,7 +139,8 @@ final class S3Gateway implements AutoCloseable {
         String name = listed == null ? path : path + "/" + listed;
         boolean reading =
                 request.getMethod().equals("GET") || request.getMethod().equals("HEAD");
-        boolean admitted = admits(new Prefix(name.substring(0, name.lastIndexOf('/')), reading));
+        boolean admitted =
+                admits(new Prefix(name.substring(0, name.lastIndexOf('/')), reading, readsPerSecond.applyAsInt(name)));
         scheduler.sleep(Duration.ofNanos(
                 (long) (MEDIAN_NANOS * Math.exp(SIGMA * scheduler.random().nextGaussian()))));
         CountingOutputStream body = new CountingOutputStream(Content.Sink.asOutputStream(response));
@@ -158,7 +160,7 @@ final class S3Gateway implements AutoCloseable {
     }
 
     private boolean admits(Prefix prefix) {
-        long perSecond = (long) Math.ceil(readsPerSecond * (prefix.reading() ? 1 : WRITES_FOR_EACH_READ));
+        long perSecond = (long) Math.ceil(prefix.readsPerSecond() * (prefix.reading() ? 1 : WRITES_FOR_EACH_READ));
         return limits.computeIfAbsent(
                         prefix,
                         _ -> RateLimiter.burstyBuilder(perSecond, Duration.ofSeconds(1))

@@ -74,7 +74,7 @@ class LakeTest {
 
     @Test
     void aFolderThatIsAskedTooOftenAnswersSlowDown() {
-        s3.limitPrefixes(1);
+        s3.limitPrefixes(_ -> 1);
 
         scheduler.map(Collections.nCopies(12, lake.firstFiles().get(0).key()), 12, key -> {
             try {
