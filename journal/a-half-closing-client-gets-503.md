@@ -6,7 +6,8 @@
 
 **Cause.** After a rejection, a copy counts only if its client is seen to be still waiting, and a half-closed connection looks like one that has left.
 
-**Fix.** Rejections were kept by a hash of the id alone, so they hit requests that had nothing to do with them. They are now kept by the id's digest and by whether the commit names files, for the last 16,384.
+**Fix.** Rejections were kept by a hash of the id alone, so they hit requests that had nothing to do with them. They are now kept by the id's digest and by whether the commit has only parts, for the last 16,384.
+The first try went by whether it names files. The script still failed, and showed that the guard was weakened too: a server that finds a flaw in the files tells the sequencer by an empty commit.
 A half-closing client is still turned away if its own commit of parts was rejected under that id, since that looks exactly like the copy which the rule is for. It must keep its connection open, or use a new id.
 
 **What no such rule closes** (by reading). An attempt gets no answer, and its repeat gets `invalid` for a cause that is then mended. The first copy can still land if a proxy delivers it on an open connection.

@@ -23,8 +23,8 @@ public final class CommitCopies {
     /** Bounds the memory. Once rejections have been forgotten, any copy from before them costs a second attempt. */
     private static final int MOST_REJECTIONS = 1 << 14;
 
-    /** A retry may bring new parts, but one that names files is no retry of one that names none. */
-    private record Request(KeyDigest id, boolean namesFiles) {}
+    /** A retry of parts may bring new ones, but never files. An empty commit stands in for one of files. */
+    private record Request(KeyDigest id, boolean onlyParts) {}
 
     /** A copy's client was still waiting after the term of this epoch had begun and had rejected so many copies. */
     @Since(FEATURE_LEVEL)
@@ -45,9 +45,9 @@ public final class CommitCopies {
      *
      * @param awaited null if the sender makes no claim
      */
-    public synchronized Optional<Copy> enter(String requestId, boolean namesFiles, @Nullable Awaited awaited) {
+    public synchronized Optional<Copy> enter(String requestId, boolean onlyParts, @Nullable Awaited awaited) {
         byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
-        Request request = new Request(KeyDigest.of(id, 0, id.length), namesFiles);
+        Request request = new Request(KeyDigest.of(id, 0, id.length), onlyParts);
         if (awaited != null
                 && (awaited.epoch != epoch
                         || awaited.rejections < lastRejections.getOrDefault(request, lastForgotten))) {

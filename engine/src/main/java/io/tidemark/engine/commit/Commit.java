@@ -102,7 +102,7 @@ public record Commit(
             return first.getAsLong();
         }
         Optional<CommitCopies.Copy> admitted =
-                leader.commitCopies().enter(requestId, !files.isEmpty() || catalog != null, awaited);
+                leader.commitCopies().enter(requestId, !parts.isEmpty() && files.isEmpty() && catalog == null, awaited);
         if (admitted.isEmpty()) {
             return CommitCopies.TURNED_AWAY;
         }

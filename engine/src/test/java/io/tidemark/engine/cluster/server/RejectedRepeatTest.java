@@ -76,6 +76,16 @@ class RejectedRepeatTest {
     }
 
     @Test
+    void norDoesItIfTheRepeatsServerFoundTheFlawAndSentAnEmptyCommit() {
+        byte[] copy = sendAndGiveUp();
+        assertThatThrownBy(() -> sequencer.execute("t", new Commit("job", List.of(), List.of(), false)))
+                .hasMessageContaining("no parts and no files");
+        putFile();
+        sequencer.handle(copy);
+        assertThat(filesInTable()).doesNotContain(FILE);
+    }
+
+    @Test
     void norDoesItInALaterTerm() {
         byte[] copy = sendAndGiveUp();
         assertRejected(sequencer);
