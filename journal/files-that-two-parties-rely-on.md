@@ -8,6 +8,9 @@ Three losses had only a sentence in the manual. Each came from one party deletin
 | An export in place lost the table's own files an hour after a compaction. | It copies the files in the store, and names only those that the cluster never deletes. | Pinning them would hold erased rows for as long as the export may live, which nobody tells us. |
 | An Iceberg drop with no purge, the only one that Spark can send, left the rows for good, and nothing listed them. | It is a kept drop: listed, readable, and deleted within the period of erasure. | Iceberg keeps the files so that the table can be registered again, and a table in our store cannot be. |
 
+Our own exports allow maintenance, so at first they could no longer be imported. Writing them with `gc.enabled=false` would have stopped the maintenance of every exported table instead.
+An export to which no catalog has committed is therefore accepted as it is. Whoever imports one must not also put it in a catalog that maintains it.
+
 A plain folder of Parquet files has no such property, so its owner must still leave the imported files alone.
 
 **Tests.** `RegisterTest`, `ExportTest` and `JavaWriteTest.aDropWithoutAPurgeKeepsTheRowsForTheirPeriod`.

@@ -75,7 +75,11 @@ class RegisterTest extends WithJavaCatalog {
 
     @Test
     void aTableWhoseMaintenanceMayDeleteItsFilesIsRefused() {
-        assertThatThrownBy(() -> registerAsItIs("maintained", source("maintained")))
+        Table source = source("maintained");
+        source.newAppend()
+                .appendFile(StockClients.writeFile(source, List.<Object[]>of(new Object[] {1})))
+                .commit();
+        assertThatThrownBy(() -> registerAsItIs("maintained", source))
                 .hasMessageContainingAll("gc.enabled=false", "tidemark follow");
         assertThat(cluster.client.tableNames()).doesNotContain("maintained");
     }

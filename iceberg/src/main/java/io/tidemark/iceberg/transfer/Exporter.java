@@ -125,6 +125,14 @@ public final class Exporter {
         return new Exported(folder.path("v1.metadata.json"), Math.toIntExact(written), rows);
     }
 
+    /** Whether this is an export to which no catalog has committed. Other writers put counts in their summaries. */
+    static boolean wrote(TableMetadata metadata) {
+        return metadata.previousFiles().isEmpty()
+                && metadata.snapshots().stream()
+                        .allMatch(snapshot -> DataOperations.OVERWRITE.equals(snapshot.operation())
+                                && snapshot.summary().isEmpty());
+    }
+
     private static IcebergView viewOf(TableMetadata metadata) {
         Map<String, String> properties = new HashMap<>(metadata.properties());
         properties.remove(PathColumns.PROPERTY);

@@ -63,7 +63,8 @@ final class IcebergSource {
                     "Cannot import " + source
                             + ": it describes a table of a Tidemark cluster, which deletes the files that it has compacted. Export that table first.");
         }
-        if (metadata.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
+        if (metadata.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)
+                && !Exporter.wrote(metadata)) {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + source
                             + ": its own maintenance would delete files that the import needs. Set its table property"

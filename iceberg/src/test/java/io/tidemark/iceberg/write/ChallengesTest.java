@@ -122,7 +122,8 @@ class ChallengesTest {
     }
 
     private void deliverLateCopies() {
-        sent.forEach(Supplier::get);
-        sent.forEach(Supplier::get);
+        for (int round = 0; round < 2; round++) {
+            sent.forEach(copy -> assertThat(copy.get().status()).isBetween(400, 499));
+        }
     }
 }
