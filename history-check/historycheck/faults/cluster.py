@@ -47,7 +47,10 @@ _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOu
 class Cluster:
     """If `separate`, each node has a network namespace and a disk of its own. Otherwise all are on loopback."""
 
-    def __init__(self, program: Path, folder: Path, separate: bool, faketime: Path | None, settings: list[str]) -> None:
+    def __init__(
+        self, program: Path, first: Path, folder: Path, separate: bool, faketime: Path | None, settings: list[str]
+    ) -> None:
+        """Nodes run the program `first` until they are upgraded."""
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
@@ -57,6 +60,7 @@ class Cluster:
         self.network = Network() if separate else None
         self.store_disk: Disk | None = None
         self._program = program
+        self._first = first
         self._folder = folder
         self._faketime = faketime
         self._overrides = [f"--set={setting}" for setting in settings]
@@ -66,10 +70,10 @@ class Cluster:
         self._environment = {"TIDEMARK_JAVA_OPTS": _JAVA_OPTIONS, "AWS_EC2_METADATA_DISABLED": "true"}
         os.environ["TIDEMARK_TOKEN"] = secrets.token_hex(16)
 
-    def upgrade(self, node: Node, program: Path) -> None:
-        """From its next start the node runs this program, and does not hold the feature level down."""
+    def upgrade(self, node: Node) -> None:
+        """From its next start the node runs the program under test, and does not hold the feature level down."""
         node.command[:] = [
-            str(program) if word == str(self._program) else word for word in node.command if word != HOLD_LEVEL
+            str(self._program) if word == str(self._first) else word for word in node.command if word != HOLD_LEVEL
         ]
 
     @property
@@ -134,7 +138,7 @@ class Cluster:
             node.store_link, endpoint = await self._link(STORE if self.network else _LOOPBACK, self._minio_port)
             node.environment |= {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
         store = f"s3://{BUCKET}/tidemark" if self._minio_port else self._folder / "store" / "tidemark"
-        node.command += [str(self._program), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
+        node.command += [str(self._first), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
         node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS, *self._overrides]
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]

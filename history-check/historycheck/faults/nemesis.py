@@ -33,22 +33,22 @@ class Nemesis:
             raise SystemExit(f"Cannot make all of {names} with these options. See docs/history-check.md.")
         self._deck = self._deal()
 
-    async def work(self, seconds: float, share_held: float, at_once: int, program: Path) -> None:
+    async def work(self, seconds: float, share_held: float, at_once: int) -> None:
         """The faults go on while the level is released, and that time does not count."""
 
         async def keep_time() -> None:
             await asyncio.sleep(seconds * share_held)
             if share_held < 1:
-                await self._upgrade(program)
+                await self._upgrade()
             self._until = now() + seconds * (1 - share_held)
 
         await asyncio.gather(keep_time(), *(self._one_after_another() for _ in range(at_once)))
 
-    async def _upgrade(self, program: Path) -> None:
+    async def _upgrade(self) -> None:
         """Restarts the nodes one at a time, as an operator would."""
         for node in self._random.sample(self._cluster.nodes, len(self._cluster.nodes)):
             async with self._claim({node}):
-                self._cluster.upgrade(node, program)
+                self._cluster.upgrade(node)
                 start = now()
                 async with harm(self._cluster, KINDS["terminate"], [node]):
                     await asyncio.sleep(1)

@@ -18,7 +18,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     assert this
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
     first = options.upgrade_from or options.program
-    cluster = Cluster(first, folder / "cluster", options.separate, options.faketime, options.set)
+    cluster = Cluster(options.program, first, folder / "cluster", options.separate, options.faketime, options.set)
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
@@ -38,7 +38,7 @@ async def trial(folder: Path, options: Namespace) -> None:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
                 await Nemesis(cluster, folder, options.seed, options.fault).work(
-                    options.seconds, options.share_held, options.at_once, options.program
+                    options.seconds, options.share_held, options.at_once
                 )
                 for node in cluster.nodes:
                     if node.has_exited():
