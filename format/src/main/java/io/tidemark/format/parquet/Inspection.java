@@ -61,20 +61,20 @@ record Inspection(
         return FileOutline.of(fields(), metadata);
     }
 
-    /** Leaves it with the take-in. A file that the take-in holds is checked once its binding is known. */
+    /** Leaves it with the take-in. A file whose pages are to be read is checked once its binding is known. */
     Survey survey(TakeIn takeIn) {
-        ValueCheck check = check(reachIn(takeIn));
+        ValueCheck check = check(reachIn(takeIn), false);
         Survey survey = new Survey(
                 takeIn.shared(outline()),
                 source,
-                takeIn.holds(file) ? null : check.asStored(),
+                takeIn.holds(file) || !takeIn.defersChecks() ? null : check.asStored(),
                 check.leavesWithNoNulls());
         takeIn.keep(survey);
         return survey;
     }
 
     ParquetSource bindChecked(Schema schema, Binding binding, TakeIn takeIn) {
-        return bind(schema, binding, reachIn(takeIn));
+        return bind(schema, binding, check(reachIn(takeIn), takeIn.refusesRawText()));
     }
 
     private Reach reachIn(TakeIn takeIn) {
@@ -85,12 +85,11 @@ record Inspection(
     }
 
     ParquetSource bind(Schema schema, Binding binding, Reach reach) {
-        return bind(
-                        source,
-                        fields(),
-                        schema,
-                        binding,
-                        projection -> check(reach).run(projection.sources()))
+        return bind(schema, binding, check(reach, false));
+    }
+
+    private ParquetSource bind(Schema schema, Binding binding, ValueCheck check) {
+        return bind(source, fields(), schema, binding, projection -> check.run(projection.sources()))
                 .orElseThrow();
     }
 
@@ -133,7 +132,7 @@ record Inspection(
                 verdict.deferred())));
     }
 
-    private ValueCheck check(Reach reach) {
-        return new ValueCheck(file, footer, metadata, scheduler, reach);
+    private ValueCheck check(Reach reach, boolean refusesRawText) {
+        return new ValueCheck(file, footer, metadata, scheduler, reach, refusesRawText);
     }
 }

@@ -3,7 +3,6 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
@@ -64,7 +63,7 @@ public final class ParquetFiles {
 
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
-        TakeIn takeIn = store instanceof TakeIn shared ? shared : TakeIn.of(store, FeatureLevel.FIRST);
+        TakeIn takeIn = store instanceof TakeIn shared ? shared : TakeIn.ofOneFile(store);
         return asInput(
                 location,
                 () -> takeIn.surveyOf(location)

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * asked about a file. They read pages only of the small files that fit an allowance for the whole take-in.
  */
 public final class TakeIn extends ForwardingStore {
-    /** Below it some node would trust a file whose values nobody has checked, so doubtful columns are still read. */
+    /** Below it some node would trust any file, so all text and the other doubtful columns are still read. */
     public static final int FEATURE_LEVEL = 4;
 
     /** Enough for a commit's keys to need no second read of their footers, and too little to empty a cache. */
@@ -24,35 +24,54 @@ public final class TakeIn extends ForwardingStore {
 
     private record Version(String location, @Nullable String etag) {}
 
-    private final boolean defersChecks;
+    enum Rules {
+        /** Checks that need pages beyond the allowance are left to reads. */
+        DEFERRING,
+        /** For a file by itself, outside any table. */
+        THOROUGH,
+        /** As thorough, and text must be UTF-8. */
+        BESIDE_OLDER_NODES
+    }
+
+    private final Rules rules;
     private final Map<Version, byte[]> wholeFiles = new ConcurrentHashMap<>();
     private final Map<String, Survey> surveys = new ConcurrentHashMap<>();
     private final Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
     private long pageBytesLeft;
     private long footerBytesLeft = CACHED_FOOTER_BYTES;
 
-    private TakeIn(ObjectStore store, boolean defersChecks, long pageBytes) {
+    private TakeIn(ObjectStore store, Rules rules, long pageBytes) {
         super(store);
-        this.defersChecks = defersChecks;
+        this.rules = rules;
         this.pageBytesLeft = pageBytes;
     }
 
     /** @param level the table's feature level */
     public static TakeIn of(ObjectStore store, int level) {
-        return new TakeIn(store, level >= FEATURE_LEVEL, BlockSums.SMALL_FILE_BYTES);
+        return new TakeIn(
+                store, level >= FEATURE_LEVEL ? Rules.DEFERRING : Rules.BESIDE_OLDER_NODES, BlockSums.SMALL_FILE_BYTES);
     }
 
     /** A worker's part of a take-in, whose allowance is the server's to spend. */
     public static TakeIn partOf(ObjectStore store, boolean defersChecks) {
-        return new TakeIn(store, defersChecks, 0);
+        return new TakeIn(store, defersChecks ? Rules.DEFERRING : Rules.BESIDE_OLDER_NODES, 0);
+    }
+
+    static TakeIn ofOneFile(ObjectStore store) {
+        return new TakeIn(store, Rules.THOROUGH, BlockSums.SMALL_FILE_BYTES);
+    }
+
+    boolean refusesRawText() {
+        return rules == Rules.BESIDE_OLDER_NODES;
     }
 
     public boolean defersChecks() {
-        return defersChecks;
+        return rules == Rules.DEFERRING;
     }
 
+    /** Whether inspecting the file will probably take no request. */
     public boolean hasSurveyed(String location) {
-        return surveys.containsKey(location);
+        return defersChecks() && surveys.containsKey(location);
     }
 
     /** All the file's bytes, in one request, or null if the allowance does not cover them. */

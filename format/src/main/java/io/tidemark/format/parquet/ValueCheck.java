@@ -17,6 +17,7 @@ import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.parquet.value.LegacyTimes;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import java.time.Duration;
@@ -67,13 +68,21 @@ final class ValueCheck {
     private final StoredFile file;
     private final Scheduler scheduler;
     private final Reach reach;
+    private final boolean refusesRawText;
     private final Footer footer;
     private final List<RowGroup> groups;
     private final Set<String> hidingNaN = new TreeSet<>();
     private @Nullable String quirk;
     private boolean deferred;
 
-    ValueCheck(StoredFile file, Footer footer, FileMetaData metadata, Scheduler scheduler, Reach reach) {
+    ValueCheck(
+            StoredFile file,
+            Footer footer,
+            FileMetaData metadata,
+            Scheduler scheduler,
+            Reach reach,
+            boolean refusesRawText) {
+        this.refusesRawText = refusesRawText;
         this.file = file;
         this.scheduler = scheduler;
         this.reach = reach;
@@ -208,8 +217,8 @@ final class ValueCheck {
                 noteOverflow(leaf, LegacyTimes.instantOf(value));
             }
         };
-        // Writers order INT96 bounds by their bytes, so those say nothing.
-        if (bounded && kind != Kind.INT96) {
+        // Writers order INT96 bounds by their bytes, and may cut those of text in a character.
+        if (bounded && kind != Kind.INT96 && type != Type.Primitive.STRING) {
             List.of(statistics.getMin_value(), statistics.getMax_value())
                     .forEach(bound -> check.visit(bound, 0, bound.length));
         }
@@ -242,17 +251,20 @@ final class ValueCheck {
     }
 
     /** Whether a value may not fit although the least and the greatest do. */
-    private static boolean anyValueCanFail(Kind kind, Type type) {
+    private boolean anyValueCanFail(Kind kind, Type type) {
         return switch (kind) {
             case INT96, TIME_NANOS -> true;
             case NANOS -> type != Type.Primitive.LONG;
+            case BYTES, TEXT -> refusesRawText && type == Type.Primitive.STRING;
             default -> false;
         };
     }
 
     private Object convert(Leaf leaf, Type type, Conversion conversion, byte[] bytes, int start, int length) {
         try {
-            return conversion.value(bytes, start, length);
+            Object value = conversion.value(bytes, start, length);
+            RawText.refuseIn(value);
+            return value;
         } catch (RuntimeException e) {
             throw refuse(leaf, "has a value that does not fit " + Types.name(type) + ": " + e.getMessage());
         }

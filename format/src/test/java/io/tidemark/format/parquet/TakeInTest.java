@@ -141,7 +141,6 @@ class TakeInTest {
     void besideOlderNodesDoubtfulColumnsAreStillRead() throws IOException {
         writeLarge(ORDINARY);
         assertThat(takingIn(3).inspect(NAME, SCHEMA).binding().unchecked()).isFalse();
-        assertThat(counted.count(RequestKind.READ).bytes()).isLessThan(64 << 10);
 
         writeLarge(time(2027, 1));
         ParquetFiles files = takingIn(3);

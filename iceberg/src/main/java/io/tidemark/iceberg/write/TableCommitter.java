@@ -136,7 +136,8 @@ public final class TableCommitter {
                     }
                     server.fileRoom().require(files.data().size());
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
-                    Append.Prepared prepared = append.prepare(context, header, empty, files, sender);
+                    Append.Prepared prepared =
+                            append.prepare(context, header.atLevel(server.levelOfNewTables()), empty, files, sender);
                     server.createTable(
                             vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable())));
                     discard(files);

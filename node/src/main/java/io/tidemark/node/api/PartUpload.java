@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.format.part.PartKind;
@@ -9,6 +10,7 @@ import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
@@ -16,11 +18,13 @@ import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
 final class PartUpload implements Allowance {
@@ -55,9 +59,24 @@ final class PartUpload implements Allowance {
         if (format == MediaType.PARQUET) {
             return spool.hold(
                     exchange.body(),
-                    (store, location) -> write.apply(input.readParquet(store, location, columns, this)));
+                    (store, location) ->
+                            write.apply(readableByAll(state, input.readParquet(store, location, columns, this))));
         }
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
+    }
+
+    private static Iterator<Object[]> readableByAll(TableState table, Iterator<Object[]> rows) {
+        if (table.header().level() >= RawText.FEATURE_LEVEL) {
+            return rows;
+        }
+        return new Lookahead<>() {
+            @Override
+            protected Object @Nullable [] read() {
+                Object[] row = rows.hasNext() ? rows.next() : null;
+                RawText.refuseIn(row == null ? null : Arrays.asList(row));
+                return row;
+            }
+        };
     }
 
     @Override
