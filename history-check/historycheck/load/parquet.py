@@ -18,10 +18,10 @@ def encode(rows: Sequence[Row]) -> bytes:
     content = b"PAR1"
     schema = [_struct({4: _text("row"), 5: _i32(len(TYPES))})]
     chunks = []
-    for (name, kind), values in zip(TYPES.items(), zip(*rows)):
+    for position, (name, kind) in enumerate(TYPES.items()):
         element = {1: _i32(_PHYSICAL[kind]), 3: _i32(_OPTIONAL), 4: _text(name)}
         schema.append(_struct(element | {6: _i32(_UTF8)} if kind == "string" else element))
-        page = _page(values)
+        page = _page([row[position] for row in rows])
         start, size = _i64(len(content)), _i64(len(page))
         column = {1: element[1], 2: _list([_i32(_PLAIN), _i32(_RLE)]), 3: _list([_text(name)]), 4: _i32(0)}
         chunks.append(_struct({2: start, 3: _struct(column | {5: _i64(len(rows)), 6: size, 7: size, 9: start})}))

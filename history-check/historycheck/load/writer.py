@@ -10,6 +10,8 @@ from . import parquet
 from .session import Client, Session
 from .tables import COLUMNS, public_name
 
+MOST_FILES_OF_A_CHECKED_IMPORT = 1024
+
 
 @dataclass
 class Batch:
@@ -35,6 +37,8 @@ class Writer(Client):
         size = max(150, self.table.ids // 20)
         groups = [rows[start : start + size] for start in range(0, len(rows), size)]
         files = [self._file(group) for group in groups]
+        # The keys of a smaller first import would be read, and its repeated ones resolved.
+        files += [self._file([]) for _ in range(MOST_FILES_OF_A_CHECKED_IMPORT)]
         if all(files):
             self.insist("commit", {"request_id": self._unique(), "files": files})
         else:

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,8 +90,7 @@ class BuildStatusTest {
     @ValueSource(strings = {"sorted", "hash"})
     void aRecordKeyIndexCountsTheDuplicatesOfAFirstImport(String layout) throws IOException {
         Api table = server.createTable("t", "'key': ['id']", "id string");
-        table.importFiles(file("one", "id\na\na\nb\nc\nd\n"), file("two", "id\na\nb\ne\n"))
-                .ok();
+        importUnchecked(table, file("one", "id\na\na\nb\nc\nd\n"), file("two", "id\na\nb\ne\n"));
         table.write("id\nc\nf\nf\n");
         assertThat(duplicates(table, "unsettled", layout)).isEqualTo(3);
 
@@ -106,7 +107,7 @@ class BuildStatusTest {
     void theFirstImportMayComeAfterTheIndex() throws IOException {
         Api table = server.createTable("t", "'key': ['id']", "id string");
         assertThat(table.buildIndex("id", "id").get("duplicate_keys").isNull()).isTrue();
-        table.importFiles(file("one", "id\na\na\nb\n")).ok();
+        importUnchecked(table, file("one", "id\na\na\nb\n"));
 
         assertThat(counted(table, "id")).isEqualTo(1);
     }
@@ -114,7 +115,7 @@ class BuildStatusTest {
     @Test
     void countingStopsWhenOneKeyHasAllTheRows() throws IOException {
         Api table = server.createTable("t", "'key': ['id']", "id string");
-        table.importFiles(file("one", "id\n" + "a\n".repeat(150_000))).ok();
+        importUnchecked(table, file("one", "id\n" + "a\n".repeat(150_000)));
 
         assertThat(duplicates(table, "id", "hash")).isEqualTo(100_000);
     }
@@ -128,6 +129,20 @@ class BuildStatusTest {
 
         assertThat(duplicates(table, "id", "hash")).isZero();
         assertThat(table.get("/indexes/n").ok().get("duplicate_keys").isNull()).isTrue();
+    }
+
+    /** Files of no rows make it too large for its keys to be read. */
+    private void importUnchecked(Api table, Path... files) throws IOException {
+        Path empty = file("empty", "id\n");
+        List<Path> all = new ArrayList<>(List.of(files));
+        for (int i = 0; i < 1024; i++) {
+            all.add(Files.copy(empty, empty.resolveSibling("empty-" + i + ".parquet")));
+        }
+        assertThat(table.importFiles(all.toArray(Path[]::new))
+                        .ok()
+                        .path("unchecked_keys")
+                        .asBoolean())
+                .isTrue();
     }
 
     private static long rowsDone(Api table) {

@@ -83,7 +83,7 @@ class CoveringTest {
         long first = table.write("id,postcode,status,note\na,N1,new,x\nb,N1,new,y\nc,N1,new,z\nd,N10,new,w\n");
         JsonNode index = build(table, "postcode", "'columns': ['postcode'], 'include': ['status']");
         build(table, "id", "'columns': ['id'], 'include': ['status'], 'layout': 'hash'");
-        table.write("id,postcode,status\na,N1,sent\nb,N2,sent\n");
+        table.write("id,postcode,status,note\na,N1,sent,\nb,N2,sent,\n");
         table.erase("id\nc\n");
 
         assertThat(index.get("include").toString()).isEqualTo("[\"status\"]");

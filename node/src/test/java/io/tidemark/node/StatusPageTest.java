@@ -250,7 +250,7 @@ class StatusPageTest {
                     .until(
                             () -> downloads.toFile().listFiles((_, name) -> name.endsWith(".csv")),
                             files -> files.length == 1);
-            assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("\"249\",\"a\",\"'=1+1\"");
+            assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("249,a,'=1+1");
         }
     }
 

@@ -33,6 +33,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -326,7 +327,8 @@ class ServerTest {
         first.execute(atArrival, slowBuild("a"));
         first.execute(atArrival, setProperty("team", "parcels"));
         assertThat(first.table("t").indexes()).hasSize(1);
-        assertThat(first.table("t").header().properties()).containsOnlyKeys("owner", "team", SnapshotIds.DERIVED_FROM);
+        assertThat(first.table("t").header().properties())
+                .containsOnlyKeys("owner", "team", SnapshotIds.DERIVED_FROM, InputRules.EXPECTED_PROPERTY);
     }
 
     @Test
