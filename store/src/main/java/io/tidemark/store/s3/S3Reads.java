@@ -9,6 +9,7 @@ import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +36,7 @@ final class S3Reads {
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int SERVICE_UNAVAILABLE = 503;
-    private static final int MOST_THROTTLED_ROUNDS = 10;
+    private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final S3Client client;
     private final AtomicLong answered = new AtomicLong();
@@ -113,7 +114,8 @@ final class S3Reads {
      */
     private <T> T outlastingThrottling(S3Address object, String location, Supplier<T> read) {
         return S3Errors.call("read", object, () -> {
-            for (int round = 1; ; round++) {
+            long start = System.nanoTime();
+            while (true) {
                 long answeredBefore = answered.get();
                 try {
                     T result = read.get();
@@ -122,7 +124,7 @@ final class S3Reads {
                 } catch (S3Exception e) {
                     // The reply to a HEAD has no error code, so the status must do.
                     boolean queued = e.statusCode() == SERVICE_UNAVAILABLE && answered.get() > answeredBefore;
-                    if (!queued || !Locations.isUri(location) || round == MOST_THROTTLED_ROUNDS) {
+                    if (!queued || !Locations.isUri(location) || System.nanoTime() - start > LONGEST_QUEUE_NANOS) {
                         throw e;
                     }
                 }
