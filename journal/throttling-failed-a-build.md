@@ -22,8 +22,8 @@ A take-in reads its footers many at a time, and keeps nothing if one fails. At a
 | The SDK's adaptive rate | It is one rate for a client. A crowded folder of the lake would slow the log in the same bucket. |
 | Fewer footers at once | No number fits both a quick store and a prefix that others use too. |
 | Durable steps | Right, and larger. A step would still fail for one read. |
-| **Try again while other reads get through** | Chosen, for users' files and up to 30 s. An outage fails as quickly as before. The same following then took 16.5 s. |
+| **Try again while other reads get through** | Chosen, for users' files and up to 30 s. An outage fails at most 3 s later than before. The same following then took 16.5 s. |
 
-The first bound was ten rounds, and `verify` then still failed. The SDK does not know a HEAD's 503 for throttling, so its ten rounds were over in 4 s. What a waiting read needs is time, and not attempts.
+The first bound was ten rounds, and `verify` then still failed. The SDK does not know a HEAD's 503 for throttling, so its ten rounds were over in 4 s. What a waiting read needs is time, and not attempts. For the same reason "while others get through" first meant during one round, which at 0.4 s could fall between two seconds' permits. It now means in the last 3 s.
 
 `S3ThrottledReadsTest` has both cases.

@@ -205,8 +205,8 @@ final class CustomerCommand implements Callable<Integer> {
             console.say(
                     "%s, on %s cores of %s",
                     title(run.way(), run.load()),
-                    run.rig().get("cores"),
-                    run.rig().get("processor"));
+                    String.valueOf(run.rig().get("cores")),
+                    String.valueOf(run.rig().get("processor")));
             List<String> lines = run.result() == null
                     ? List.of("failed: " + run.error())
                     : run.result().describe();

@@ -12,7 +12,6 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,9 +36,11 @@ final class S3Reads {
     private static final int NOT_FOUND = 404;
     private static final int SERVICE_UNAVAILABLE = 503;
     private static final long LONGEST_QUEUE_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A limit for each second may let nothing through for most of one. */
+    private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(3).toNanos();
 
     private final S3Client client;
-    private final AtomicLong answered = new AtomicLong();
+    private volatile long lastAnswerNanos = System.nanoTime() - LONGEST_GAP_NANOS;
 
     S3Reads(S3Client client) {
         this.client = client;
@@ -116,14 +117,14 @@ final class S3Reads {
         return S3Errors.call("read", object, () -> {
             long start = System.nanoTime();
             while (true) {
-                long answeredBefore = answered.get();
                 try {
                     T result = read.get();
-                    answered.incrementAndGet();
+                    lastAnswerNanos = System.nanoTime();
                     return result;
                 } catch (S3Exception e) {
                     // The reply to a HEAD has no error code, so the status must do.
-                    boolean queued = e.statusCode() == SERVICE_UNAVAILABLE && answered.get() > answeredBefore;
+                    boolean queued = e.statusCode() == SERVICE_UNAVAILABLE
+                            && System.nanoTime() - lastAnswerNanos < LONGEST_GAP_NANOS;
                     if (!queued || !Locations.isUri(location) || System.nanoTime() - start > LONGEST_QUEUE_NANOS) {
                         throw e;
                     }
