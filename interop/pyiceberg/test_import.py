@@ -61,12 +61,12 @@ class ImportTest(TableTest):
 
     def test_an_upsert_sees_the_rows_of_such_a_path(self) -> None:
         self.put("hour=0/a.parquet", pa.table({"id": [10, 20]}))
-        self.import_folder()
+        self.import_too_many_to_copy("hour=1/a.parquet", pa.table({"id": [-1000]}))
         rows = pa.table({"id": [10, 15], "hour": [0, 5]})
-        self.assertEqual(self.load().upsert(rows, join_cols=["id", "hour"]).rows_inserted, 1)
+        self.assertEqual(self.load(warehouse="manifests").upsert(rows, join_cols=["id", "hour"]).rows_inserted, 1)
         with self.assertRaises(BadRequestError):
-            self.load().delete("hour = 0 and id = 10")
-        self.assertCountEqual([row["id"] for row in self.own_rows()], [10, 15, 20])
+            self.load(warehouse="manifests").delete("hour = 0 and id = 10")
+        self.assertCountEqual([row["id"] for row in self.own_rows() if row["id"] > 0], [10, 15, 20])
 
     def test_a_path_value_that_pyiceberg_would_read_as_null_is_refused(self) -> None:
         self.import_too_many_to_copy("hour=0/a.parquet", pa.table({"id": [1]}))

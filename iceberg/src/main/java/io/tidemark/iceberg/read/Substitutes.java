@@ -4,10 +4,14 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,7 +30,7 @@ record Substitutes(NodeContext context, TableState state) {
         // Other Java clients scan by a plan, or are engines with a reader of their own.
         boolean javaScans = dialect.mayBeJava() && audience.manifests() == Audience.Manifests.ALWAYS;
         return Stream.concat(
-                        dialect.mayBePython() ? withValuesInPaths().stream() : Stream.empty(),
+                        dialect.mayBePython() ? withValuesInPaths(dialect).stream() : Stream.empty(),
                         javaScans ? misreadByJava().stream() : Stream.empty())
                 .distinct()
                 .toList();
@@ -61,10 +65,26 @@ record Substitutes(NodeContext context, TableState state) {
         return files.stream().mapToLong(file -> file.source().size()).sum();
     }
 
-    private List<DataFile> withValuesInPaths() {
-        return PathColumns.of(state.header().properties()).isEmpty()
-                ? List.of()
-                : ifAffordable(state.files().with(FileTrait.WITH_PATH_VALUES));
+    /** Any such value is lost to a filter that does not select it. If those files are too many, the ones that no query reads rightly. */
+    private List<DataFile> withValuesInPaths(Dialect dialect) {
+        if (PathColumns.of(state.header().properties()).isEmpty()) {
+            return List.of();
+        }
+        List<DataFile> all = ifAffordable(state.files().with(FileTrait.WITH_PATH_VALUES));
+        Map<Map<Integer, String>, Boolean> lost = new HashMap<>();
+        return !all.isEmpty()
+                ? all
+                : ifAffordable(state.files()
+                        .with(FileTrait.WITH_PATH_VALUES)
+                        .filter(file -> lost.computeIfAbsent(
+                                file.source().binding().constants(), values -> takesAnyForNull(dialect, values))));
+    }
+
+    private boolean takesAnyForNull(Dialect dialect, Map<Integer, String> values) {
+        return values.entrySet().stream()
+                .map(value -> Values.parse(state.schema().column(value.getKey()).type(), value.getValue()))
+                .map(IcebergSchemas::toInternal)
+                .anyMatch(dialect::takesForNull);
     }
 
     /** Appended files are judged apart, so that a growing table does not lose the copies of its imports. */

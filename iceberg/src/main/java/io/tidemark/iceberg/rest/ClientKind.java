@@ -7,7 +7,6 @@ import io.tidemark.iceberg.read.Audience.Manifests;
 import io.tidemark.iceberg.read.Dialect;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,17 +52,15 @@ enum ClientKind {
     private static final Pattern VERSION = Pattern.compile("(" + JAVA + "|" + PYTHON + ") ([0-9]{1,4})\\.([0-9]{1,4})");
 
     /** What a table's configuration says. Iceberg Java goes by that, and PyIceberg up to 0.12 by its catalog's. */
-    Optional<Boolean> plansOnServer() {
-        return Optional.of(this == PLANNING || this == FILES || this == WRITER);
+    boolean plansOnServer() {
+        return this == PLANNING || this == FILES || this == WRITER;
     }
 
     /** For the catalog's configuration. */
     Map<String, String> planningOptions(Dialect dialect) {
         return dialect.mayBePython() && this != PLAIN
                 ? Map.of("rest-scan-planning-enabled", "true", "scan-planning-mode", "server")
-                : Map.of(
-                        "rest-scan-planning-enabled",
-                        String.valueOf(plansOnServer().orElseThrow()));
+                : Map.of("rest-scan-planning-enabled", String.valueOf(plansOnServer()));
     }
 
     Audience audience(Dialect dialect, Occasion occasion) {

@@ -430,7 +430,7 @@ public final class IcebergCatalog {
             reply.put("metadata-location", location);
         }
         ObjectNode config = reply.putObject("config");
-        client.plansOnServer().ifPresent(plans -> config.put("scan-planning-mode", plans ? "server" : "client"));
+        config.put("scan-planning-mode", client.plansOnServer() ? "server" : "client");
         return Reply.of(reply.set("metadata", metadata));
     }
 

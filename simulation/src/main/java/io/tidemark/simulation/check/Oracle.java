@@ -234,6 +234,7 @@ public final class Oracle implements StoreWatcher {
                 .filter(location -> !location.startsWith(state().paths().released()))
                 .filter(location -> !noteOfAges.contains(location))
                 .filter(location -> !isStatisticsOfItsFiles(location))
+                .filter(location -> !RowCopies.isOfALiveFile(state(), location))
                 .toList();
     }
 

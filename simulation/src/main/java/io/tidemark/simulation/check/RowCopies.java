@@ -3,6 +3,7 @@ package io.tidemark.simulation.check;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ final class RowCopies {
     }
 
     void deleting(TableState state, String location) {
-        if (location.startsWith(startOfNames(state))) {
+        if (location.startsWith(state.paths().plans())) {
             deleted.add(location);
         }
     }
@@ -30,13 +31,26 @@ final class RowCopies {
         String start = startOfNames(before);
         List<String> expired = objects.list(before.paths().plans(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
-                .filter(location -> location.startsWith(start)
-                        && Long.parseLong(location.substring(start.length(), location.indexOf('-', start.length())))
-                                < before.horizon())
+                .filter(location -> (location.startsWith(start)
+                                && Long.parseLong(location.substring(
+                                                start.length(), location.indexOf('-', start.length())))
+                                        < before.horizon())
+                        || (location.startsWith(before.paths().plans() + "copy-") && !isOfALiveFile(before, location)))
                 .toList();
         cleanup.run();
         expired.forEach(location -> Violation.unless(
                 deleted.contains(location), () -> location + " has rows of an expired instant, and cleanup left it"));
+    }
+
+    /** Whether it is the copy of a file that the table has, with no row that is dead at every instant. */
+    static boolean isOfALiveFile(TableState state, String location) {
+        String start = state.paths().plans() + "copy-";
+        if (!location.startsWith(start)) {
+            return false;
+        }
+        String[] parts = location.substring(start.length()).split("-", -1);
+        return state.file(Long.parseLong(parts[0])) instanceof DataFile file
+                && (file.deadRows() <= Integer.parseInt(parts[2]) || file.foldedThrough() > state.horizon());
     }
 
     private static String startOfNames(TableState state) {

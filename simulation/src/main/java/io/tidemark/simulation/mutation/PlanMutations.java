@@ -39,6 +39,16 @@ final class PlanMutations {
                     "Keep it",
                     new Edit("PlanObjects", "Long.parseLong(rows.group(1)) < state.horizon()", "false")),
             new Mutation(
+                    "plan-erased-copies",
+                    "A copy of a file goes once that file has expired",
+                    "Keep it",
+                    new Edit("PlanObjects", ": id < state.files().nextId();", ": id < 0;")),
+            new Mutation(
+                    "plan-copied-dead-rows",
+                    "A copy of a file has only its live rows",
+                    "Copy them all",
+                    new Edit("FileCopies", "dead::contains", "_ -> false")),
+            new Mutation(
                     "spread-failed-task",
                     "The server fetches the rows of a task that has failed",
                     "Take such rows for fetched",

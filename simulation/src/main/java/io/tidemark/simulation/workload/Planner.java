@@ -9,6 +9,7 @@ import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.engine.plan.Selection;
@@ -113,6 +114,11 @@ final class Planner {
         Map<Long, RoaringBitmap> dead = reader.deadPositions(files, at);
         List<List<@Nullable Object>> rows = new ArrayList<>();
         for (DataFile file : files) {
+            // Some stand for the files that the engine would misread.
+            if (file.id() % 4 == 3) {
+                rows.addAll(rowsOfCopy(reader, state, file, Objects.requireNonNull(dead.get(file.id()))));
+                continue;
+            }
             Iterator<Object[]> all = reader.context()
                     .parquet()
                     .open(file.source())
@@ -124,6 +130,18 @@ final class Planner {
                 }
             }
         }
+        return rows;
+    }
+
+    private static List<List<@Nullable Object>> rowsOfCopy(
+            TableReader reader, TableState state, DataFile file, RoaringBitmap dead) {
+        NodeContext context = reader.context();
+        FileCopies.Copy copy = new FileCopies(context, reader.source(), state).of(file, dead);
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        context.parquet()
+                .open(context.parquet().inspectOwn(copy.location(), copy.size()))
+                .rows(state.schema().columns())
+                .forEachRemaining(row -> rows.add(Cells.row(row)));
         return rows;
     }
 
