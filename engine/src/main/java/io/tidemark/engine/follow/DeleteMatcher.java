@@ -5,10 +5,12 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows of some data files that delete files name, by position or by value. */
 final class DeleteMatcher {
-    private static final int PARALLEL_READS = 8;
+    /** Of a filter that spares most rows a look at the map of keys. */
+    private static final int BITS_PER_KEY = 16;
 
     /** Further equality deletes take another pass over the data files. A key takes about 150 bytes here. */
     private static final double KEYS_PER_PASS = 1 << 20;
@@ -60,9 +63,10 @@ final class DeleteMatcher {
         Map<String, List<Integer>> byName = IntStream.range(0, targets.size())
                 .boxed()
                 .collect(Collectors.groupingBy(i -> targets.get(i).name()));
-        for (List<Deletion> some : Groups.ofSize(deletions, PARALLEL_READS)) {
+        int parallel = ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file));
+        for (List<Deletion> some : Groups.ofSize(deletions, parallel)) {
             List<Map<String, RoaringBitmap>> read =
-                    node.scheduler().map(some, PARALLEL_READS, deletion -> source.positions(deletion.file()));
+                    node.scheduler().map(some, parallel, deletion -> source.positions(deletion.file()));
             for (int i = 0; i < some.size(); i++) {
                 Deletion deletion = some.get(i);
                 read.get(i)
@@ -81,11 +85,15 @@ final class DeleteMatcher {
         List<List<byte[]>> keys = node.scheduler()
                 .map(
                         deletions,
-                        PARALLEL_READS,
+                        ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file)),
                         deletion -> ReadDeletedKeys.keysOf(deletion.file(), columns, node, source));
-        Map<ByteBuffer, List<Deletion>> byKey = new HashMap<>();
+        int count = keys.stream().mapToInt(List::size).sum();
+        int mask = Integer.highestOneBit(Math.clamp(2L * BITS_PER_KEY * count, 1, 1 << 30)) - 1;
+        BitSet filter = new BitSet(mask + 1);
+        Map<ByteBuffer, List<Deletion>> byKey = HashMap.newHashMap(count);
         for (int i = 0; i < deletions.size(); i++) {
             for (byte[] key : keys.get(i)) {
+                filter.set((int) KeyHash.of(key) & mask);
                 byKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new ArrayList<>(1))
                         .add(deletions.get(i));
             }
@@ -94,9 +102,16 @@ final class DeleteMatcher {
                 .filter(i -> deletions.stream().anyMatch(deletion -> applies.test(deletion, targets.get(i))))
                 .boxed()
                 .toList();
-        node.scheduler().map(affected, PARALLEL_READS, i -> {
+        long mostRows = affected.stream()
+                .mapToLong(i -> DeleteSearch.rowsToRead(targets.get(i)))
+                .max()
+                .orElse(0);
+        node.scheduler().map(affected, SourceTask.parallelReads(node, mostRows), i -> {
             Target target = targets.get(i);
             forEachKey(target, columns, (position, bytes, start, end) -> {
+                if (!filter.get((int) KeyHash.of(bytes, start, end) & mask)) {
+                    return;
+                }
                 for (Deletion deletion : byKey.getOrDefault(ByteBuffer.wrap(bytes, start, end - start), List.of())) {
                     if (applies.test(deletion, target)) {
                         found.get(i).of(deletion).add(position);

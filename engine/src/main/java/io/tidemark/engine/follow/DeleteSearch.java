@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +66,12 @@ final class DeleteSearch {
     }
 
     /** @param complete the round has all of its snapshot's deletes, so any file with dead rows may have lost some */
-    List<Share> divide(boolean complete, IndexedDeletes indexes) {
+    List<Share> divide(boolean complete, Function<List<SourceFile>, Optional<Map<Long, RoaringBitmap>>> indexes) {
         Map<Boolean, List<Deletion>> kinds = round.deletions().stream()
                 .collect(Collectors.partitioningBy(deletion -> deletion.file().deletesByPosition()));
         findByPosition(Objects.requireNonNull(kinds.get(true)));
         List<Deletion> equalities = Objects.requireNonNull(kinds.get(false));
-        findByEquality(equalities, complete ? Optional.empty() : indexes.suspects(layout, added(equalities)));
+        findByEquality(equalities, complete ? Optional.empty() : indexes.apply(added(equalities)));
         Set<Long> ids = new TreeSet<>(byPosition.keySet());
         ids.addAll(scanned);
         ids.addAll(suspects.keySet());
@@ -98,9 +99,10 @@ final class DeleteSearch {
         return few == null ? target.file().rows() : few.length * ROWS_PER_SUSPECT;
     }
 
-    private static List<SourceFile> added(List<Deletion> deletions) {
+    static List<SourceFile> added(List<Deletion> deletions) {
         return deletions.stream()
-                .filter(deletion -> deletion.role() == Deletion.Role.ADDED)
+                .filter(deletion -> deletion.role() == Deletion.Role.ADDED
+                        && !deletion.file().deletesByPosition())
                 .map(Deletion::file)
                 .toList();
     }
@@ -165,11 +167,13 @@ final class DeleteSearch {
     }
 
     private Target target(long id) {
-        int[] few = suspects.getOrDefault(id, new RoaringBitmap()).toArray();
-        Target narrowed = round.target(id, few);
-        return scanned.contains(id) || rowsToRead(narrowed) > narrowed.file().rows()
-                ? round.target(id, null)
-                : narrowed;
+        Target whole = round.target(id, null);
+        RoaringBitmap few = suspects.getOrDefault(id, new RoaringBitmap());
+        return scanned.contains(id)
+                        || few.getLongCardinality() * ROWS_PER_SUSPECT
+                                > whole.file().rows()
+                ? whole
+                : round.target(id, few.toArray());
     }
 
     private List<Deletion> deletionsOf(List<Target> targets) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,11 +42,14 @@ public record FindDeletes(
 
     @Override
     public Found run(NodeContext node, SourceReader source) {
-        List<DeletedRows> found = new DeleteMatcher(
-                        node, source, targets, (deletion, target) -> deletion.appliesTo(target, source))
-                .match(deletions);
         List<DeletionVector> stored =
                 Readers.of(node).vectorsOf(targets.stream().map(Target::file).toList());
+        List<Target> alive = IntStream.range(0, targets.size())
+                .mapToObj(i -> targets.get(i).sparing(stored.get(i)))
+                .toList();
+        List<DeletedRows> found = new DeleteMatcher(
+                        node, source, alive, (deletion, target) -> deletion.appliesTo(target, source))
+                .match(deletions);
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
         Map<Long, VectorRef> vectors = new TreeMap<>();
         List<Long> revived = new ArrayList<>();

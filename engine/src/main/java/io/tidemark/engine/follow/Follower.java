@@ -41,6 +41,7 @@ public final class Follower {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
+    private static final Duration LONGEST_WAIT_FOR_AN_INDEX = Duration.ofMinutes(5);
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
 
@@ -53,7 +54,7 @@ public final class Follower {
     private final ReusedNames reusedNames;
     private final FileRoom room;
     private final AtomicBoolean started = new AtomicBoolean();
-    private @Nullable Mirror mirror;
+    private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
     private boolean retyped;
     private volatile long caughtUpNanos;
@@ -78,7 +79,16 @@ public final class Follower {
                             () -> !term.state().header().dropped(),
                             "Following the source of table " + term.state().name(),
                             POLL_INTERVAL,
-                            () -> term.scheduler().awaitDone(runs.next(), Duration.ofDays(1)));
+                            this::poll);
+        }
+    }
+
+    /** A read never waits for an index, since it asks for a run of its own. */
+    private void poll() {
+        if (!(mirror instanceof Mirror known
+                && known.gainsByWaiting()
+                && lag().compareTo(LONGEST_WAIT_FOR_AN_INDEX) < 0)) {
+            term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
         }
     }
 

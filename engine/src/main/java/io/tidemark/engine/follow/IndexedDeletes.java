@@ -1,27 +1,45 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.engine.settling.RangeOwners;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.run.Run;
 import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -29,32 +47,76 @@ import org.roaringbitmap.RoaringBitmap;
  * commit of an upsert job costs a read of the key columns of its whole partition.
  */
 final class IndexedDeletes implements TableSource {
-    /** These bound what the sequencer's server does itself. Beyond them, workers scan. */
-    private static final long MOST_KEYS = 500_000;
+    /** These bound what the sequencer's server holds. Beyond them, workers scan. */
+    private static final long MOST_KEYS = 1 << 20;
 
     private static final int MOST_ROWS_PER_KEY = 4;
+    /** Entries include a key's dead versions, and a few keys may have very many. */
+    private static final int SPARE_ENTRIES = 1 << 22;
+
     private static final int KEYS_PER_LOOKUP = 10_000;
+    private static final int PARALLEL_LOOKUPS = 8;
 
     private final Term term;
     private final TableReader reader;
+    private final RangeOwners keepers;
 
     IndexedDeletes(Term term) {
         this.term = term;
         this.reader = new TableReader(term.node(), this);
+        this.keepers = new RangeOwners(term);
     }
 
-    /** By file id, the live positions that the deletes may match. Empty if no index narrows them down. */
-    Optional<Map<Long, RoaringBitmap>> suspects(String layout, List<SourceFile> deletes) {
-        if (deletes.isEmpty() || deletes.stream().mapToLong(SourceFile::rows).sum() > MOST_KEYS) {
+    /** How many of these steps a round should have, so that their keys are not too many for an index. */
+    int stepsThatFit(List<Difference> steps) {
+        List<SourceFile> deletes = new ArrayList<>();
+        for (int step = 0; step < steps.size(); step++) {
+            boolean served = canServe(deletes);
+            steps.get(step).added().stream()
+                    .filter(file -> !file.equalityIds().isEmpty())
+                    .forEach(deletes::add);
+            if (served && keysIn(deletes) > MOST_KEYS) {
+                return step;
+            }
+        }
+        return steps.size();
+    }
+
+    /** Whether a ready index has the columns of these equality deletes. */
+    boolean canServe(List<SourceFile> deletes) {
+        return serving(term.state(), deletes).findAny().isPresent();
+    }
+
+    /** Whether an index that will serve them is being built at full speed. */
+    static boolean willServe(TableState state, List<SourceFile> deletes) {
+        return !deletes.isEmpty()
+                && state.indexes().values().stream()
+                        .anyMatch(index -> index.building()
+                                && index.maxRowsPerSecond() == 0
+                                && deletes.stream().allMatch(file -> covers(file, index)));
+    }
+
+    /** By file id, the positions that the deletes may match, dead or alive. Empty if no index narrows them down. */
+    Optional<Map<Long, RoaringBitmap>> suspects(Job job, String layout, List<SourceFile> deletes) {
+        if (keysIn(deletes) > MOST_KEYS) {
             return Optional.empty();
         }
-        return term.state().indexes().values().stream()
-                .filter(index -> index.ready() && deletes.stream().allMatch(file -> covers(file, index)))
-                .sorted(Comparator.comparingInt(index -> -index.spec().terms().size()))
-                .map(index -> through(index, layout, deletes))
-                .filter(Optional::isPresent)
-                .findFirst()
-                .flatMap(Function.identity());
+        for (Index index : serving(job.snapshot(), deletes).toList()) {
+            List<byte[]> keys = new Workers(term)
+                    .run(
+                            new ReadDeletedKeys(
+                                    layout, deletes, index.spec().terms().leadingColumns()),
+                            true)
+                    .list();
+            Optional<Map<Long, RoaringBitmap>> found =
+                    index.spec().layout() == Layout.HASH && Follower.isAtLevel4(job.snapshot())
+                            ? probe(job, index, keys)
+                            : lookUp(index, keys);
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        return Optional.empty();
     }
 
     @Override
@@ -67,40 +129,121 @@ final class IndexedDeletes implements TableSource {
         IndexTasks.reportDamage(term, indexId, location);
     }
 
+    /** By their writers' counts, which choose only the way. */
+    private static long keysIn(List<SourceFile> deletes) {
+        return deletes.stream().mapToLong(SourceFile::rows).sum();
+    }
+
+    /** The best first. */
+    private static Stream<Index> serving(TableState state, List<SourceFile> deletes) {
+        return state.indexes().values().stream()
+                .filter(index ->
+                        index.ready() && !deletes.isEmpty() && deletes.stream().allMatch(file -> covers(file, index)))
+                .sorted(Comparator.<Index>comparingInt(
+                                index -> -index.spec().terms().size())
+                        .thenComparing(index -> index.spec().layout() != Layout.HASH));
+    }
+
     private static boolean covers(SourceFile deletes, Index index) {
         IndexTerms terms = index.spec().terms();
         return terms.leadingColumns().size() == terms.size()
                 && terms.leadingColumns().stream().map(Column::id).allMatch(deletes.equalityIds()::contains);
     }
 
-    private Optional<Map<Long, RoaringBitmap>> through(Index index, String layout, List<SourceFile> deletes) {
-        List<Column> columns = index.spec().terms().leadingColumns();
-        List<byte[]> keys = new Workers(term)
-                .run(new ReadDeletedKeys(layout, deletes, columns), true)
-                .list();
+    /** On the workers, which confirm each row later anyway. Every row of a file in debt is a suspect. */
+    private Optional<Map<Long, RoaringBitmap>> probe(Job job, Index index, List<byte[]> keys) {
+        TableState state = job.snapshot();
+        List<Run> runs =
+                index.coverage().runs().values().stream().map(StoredRun::run).toList();
+        List<ProbeDeletedKeys.Hits> hits;
+        try {
+            hits = probe(
+                    job,
+                    runs,
+                    keys.stream().mapToLong(KeyHash::of).sorted().distinct().toArray());
+        } catch (DamagedObjectException damage) {
+            reportDamagedRun(index.id(), damage.location());
+            return Optional.empty();
+        }
+        if (hits.stream().anyMatch(some -> some.ordinals().size() < runs.size())) {
+            return Optional.empty();
+        }
         Map<Long, RoaringBitmap> suspects = new TreeMap<>();
-        long room = (long) MOST_ROWS_PER_KEY * keys.size() + KEYS_PER_LOOKUP;
-        for (List<byte[]> some : Groups.ofSize(keys, KEYS_PER_LOOKUP)) {
-            Condition condition =
-                    new Condition.Encoded(some.stream().map(KeyRange::exactly).toList());
-            try (Answer answer = reader.lookup(
-                    index.name(),
-                    actual -> unlessReplaced(columns, actual, condition),
-                    ReadOptions.LATEST.withAddresses().withLimit(room))) {
-                for (; answer.hasNext(); room--) {
-                    Object[] address = answer.next();
-                    suspects.computeIfAbsent((Long) address[0], _ -> new RoaringBitmap())
-                            .add(Math.toIntExact((Long) address[1]));
-                }
-                if (answer.nextPage().isPresent()) {
-                    return Optional.empty();
-                }
-            } catch (TidemarkException unusable) {
-                // The index was dropped or is damaged, or a file has expired. A scan does not depend on it.
-                return Optional.empty();
+        for (ProbeDeletedKeys.Hits some : hits) {
+            for (int i = 0; i < runs.size(); i++) {
+                addRows(runs.get(i), some.ordinals().get(i), suspects);
             }
         }
+        index.coverage().debt().stream()
+                .map(state::file)
+                .filter(Objects::nonNull)
+                .forEach(file -> suspects.put(file.id(), RoaringBitmap.bitmapOfRange(0, file.rows())));
+        suspects.keySet().removeIf(id -> !(state.file(id) instanceof DataFile file) || file.removed());
         return Optional.of(suspects);
+    }
+
+    private List<ProbeDeletedKeys.Hits> probe(Job job, List<Run> runs, long[] hashes) {
+        List<String> workers = keepers.choose(job.snapshot());
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        List<CompletableFuture<ProbeDeletedKeys.Hits>> tasks = new ArrayList<>();
+        for (int i = 0; i < workers.size(); i++) {
+            HashRange range = HashRange.share(i, workers.size());
+            long[] own = Arrays.stream(hashes)
+                    .filter(hash -> hash >= range.from() && hash < range.to())
+                    .toArray();
+            ProbeDeletedKeys task = new ProbeDeletedKeys(
+                    runs.stream().map(run -> HashProbe.shardsIn(run, range)).toList(),
+                    range,
+                    own,
+                    (long) MOST_ROWS_PER_KEY * own.length + SPARE_ENTRIES / workers.size());
+            tasks.add(keepers.run(job, task, group, workers.get(i)));
+        }
+        // A failure must not end the job, since a scan can still do the work.
+        return tasks.stream().map(job::await).toList();
+    }
+
+    private static void addRows(Run run, long[] ascendingOrdinals, Map<Long, RoaringBitmap> rows) {
+        int file = 0;
+        long start = 0;
+        for (long ordinal : ascendingOrdinals) {
+            while (ordinal >= start + run.fileRows()[file]) {
+                start += run.fileRows()[file++];
+            }
+            rows.computeIfAbsent(run.fileIds()[file], _ -> new RoaringBitmap()).add((int) (ordinal - start));
+        }
+    }
+
+    /** In the keys' order, so that no two lookups read the same blocks of a sorted index. */
+    private Optional<Map<Long, RoaringBitmap>> lookUp(Index index, List<byte[]> keys) {
+        List<Column> columns = index.spec().terms().leadingColumns();
+        Map<Long, RoaringBitmap> suspects = new TreeMap<>();
+        AtomicLong room = new AtomicLong((long) MOST_ROWS_PER_KEY * keys.size() + KEYS_PER_LOOKUP);
+        List<KeyRange> ranges = keys.stream()
+                .sorted(Arrays::compareUnsigned)
+                .map(KeyRange::exactly)
+                .toList();
+        try {
+            term.scheduler().map(Groups.ofSize(ranges, KEYS_PER_LOOKUP), PARALLEL_LOOKUPS, some -> {
+                try (Answer answer = reader.lookup(
+                        index.name(),
+                        actual -> unlessReplaced(columns, actual, new Condition.Encoded(some)),
+                        ReadOptions.LATEST.withAddresses())) {
+                    while (room.get() >= 0 && answer.hasNext()) {
+                        Object[] address = answer.next();
+                        room.decrementAndGet();
+                        synchronized (suspects) {
+                            suspects.computeIfAbsent((Long) address[0], _ -> new RoaringBitmap())
+                                    .add(Math.toIntExact((Long) address[1]));
+                        }
+                    }
+                }
+                return some;
+            });
+        } catch (TidemarkException unusable) {
+            // The index was dropped or is damaged, or a file has expired. A scan does not depend on it.
+            return Optional.empty();
+        }
+        return room.get() < 0 ? Optional.empty() : Optional.of(suspects);
     }
 
     private static Condition unlessReplaced(List<Column> expected, List<Column> actual, Condition condition) {

@@ -13,6 +13,7 @@ import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,9 @@ final class Mirror {
 
     /** It has passed over a snapshot, and not followed one by its changes since. The oldest is then likely to expire too. */
     private boolean outrun;
+
+    /** The equality deletes of the last round that had any, if they took several tasks with no index. */
+    private volatile List<SourceFile> costlyDeletes = List.of();
 
     private String layoutOfFooters = "";
     private @Nullable LiveFiles live;
@@ -112,6 +117,11 @@ final class Mirror {
                 }
             }
         }
+    }
+
+    /** Whether the next round would read the key columns again, while an index is being built that spares it that. */
+    boolean gainsByWaiting() {
+        return IndexedDeletes.willServe(term.state(), costlyDeletes);
     }
 
     /** For a table that has reached the current snapshot. */
@@ -213,6 +223,7 @@ final class Mirror {
                 .toList();
         List<Difference> differences =
                 workers.run(new FindChanges(layoutOf(head), snapshots), true).list();
+        differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
         if (differences.isEmpty()) {
             return 0;
         }
@@ -327,20 +338,35 @@ final class Mirror {
                     file -> Objects.requireNonNull(footers.get(file.key())));
             previousId = turn.snapshot().id();
         }
-        List<DeleteSearch.Share> shares =
-                new DeleteSearch(term, layoutOf(head), round).divide(complete, indexedDeletes);
-        if (shares.isEmpty()) {
+        if (round.deletions().isEmpty()
+                && !(complete
+                        && round.before()
+                                .retainedFiles(FileTrait.WITH_VECTOR)
+                                .findAny()
+                                .isPresent())) {
             record(round, null);
             return true;
         }
+        List<SourceFile> equalities = DeleteSearch.added(round.deletions());
+        boolean unindexed = !complete && !indexedDeletes.canServe(equalities);
         try (Job job = Job.pinned(term, Pin.Kind.FOLLOW, Duration.ZERO)) {
-            long firstInstant = Math.ceilDiv(job.pin() + lead * shares.size(), FIRST_LEAD) * FIRST_LEAD;
+            List<DeleteSearch.Share> shares = new DeleteSearch(term, layoutOf(head), round)
+                    .divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
+            if (!equalities.isEmpty()) {
+                costlyDeletes = shares.size() > 1 && !indexedDeletes.canServe(equalities)
+                        ? List.of(equalities.getLast())
+                        : List.of();
+            }
+            long firstInstant = Math.ceilDiv(term.state().instant() + lead * shares.size(), FIRST_LEAD) * FIRST_LEAD;
             List<FindDeletes> tasks = shares.stream()
                     .map(share -> new FindDeletes(
                             layoutOf(head), share.deletions(), share.targets(), complete, firstInstant, job.output()))
                     .toList();
+            // A scan that began during a build has had few slots, and most of it is still to come.
+            BooleanSupplier overtaken =
+                    () -> unindexed && shares.size() > term.board().slots() && indexedDeletes.canServe(equalities);
             Map<Long, VectorRef> vectors = new TreeMap<>();
-            for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares))) {
+            for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares), overtaken)) {
                 if (!complete && !deletes.revived().isEmpty()) {
                     return false;
                 }
@@ -348,7 +374,7 @@ final class Mirror {
                 deletes.revived().forEach(id -> renewed.put(id, round.renew(id)));
                 deletes.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
             }
-            if (term.state().instant() >= firstInstant) {
+            if (!shares.isEmpty() && term.state().instant() >= firstInstant) {
                 lead = Math.min(LONGEST_LEAD, lead * 10);
             }
             record(round, vectors.isEmpty() ? null : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors));
@@ -357,11 +383,13 @@ final class Mirror {
     }
 
     private boolean small(List<DeleteSearch.Share> shares) {
-        DeleteSearch.Share first = shares.getFirst();
         long most = 2 * term.settings().smallRunRows();
         return shares.size() == 1
-                && first.targets().stream().mapToLong(DeleteSearch::rowsToRead).sum() <= most
-                && first.deletions().stream()
+                && shares.getFirst().targets().stream()
+                                .mapToLong(DeleteSearch::rowsToRead)
+                                .sum()
+                        <= most
+                && shares.getFirst().deletions().stream()
                                 .mapToLong(deletion -> deletion.file().rows())
                                 .sum()
                         <= most;

@@ -8,25 +8,32 @@ import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads what equality deletes hold in an index's columns, as the keys of that index. */
 public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Column> columns)
         implements SourceTask<ReadDeletedKeys.Keys> {
-    private static final int PARALLEL_READS = 8;
 
     public record Keys(List<byte[]> list) {}
 
     @Override
     public Keys run(NodeContext node, SourceReader source) {
-        return new Keys(
-                node.scheduler().map(deletes, PARALLEL_READS, file -> keysOf(file, columns, node, source)).stream()
-                        .flatMap(List::stream)
-                        .toList());
+        return new Keys(node
+                .scheduler()
+                .map(deletes, parallelReads(node, deletes.stream()), file -> keysOf(file, columns, node, source))
+                .stream()
+                .flatMap(List::stream)
+                .toList());
     }
 
     @Override
     public Class<Keys> resultType() {
         return Keys.class;
+    }
+
+    static int parallelReads(NodeContext node, Stream<SourceFile> deletes) {
+        return SourceTask.parallelReads(
+                node, deletes.mapToLong(SourceFile::rows).max().orElse(0));
     }
 
     static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source) {

@@ -247,7 +247,7 @@ public final class SourceComparison {
         for (List<TakeCensus> some :
                 Groups.ofSize(tasks, Math.max(1, workers.board().slots() / SLOTS_PER_TASK))) {
             (hasWorkers()
-                            ? workers.runAll(some, new TaskGroup(Lane.UPKEEP)).stream()
+                            ? workers.runAll(some, new TaskGroup(Lane.UPKEEP), () -> false).stream()
                             : some.stream().map(task -> task.run(node)))
                     .forEach(found -> found.items().forEach(each));
         }

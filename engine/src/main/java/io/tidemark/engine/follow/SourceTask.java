@@ -34,6 +34,11 @@ public interface SourceTask<R> extends Task<R> {
         }
     }
 
+    /** For files that are decoded, of up to this many rows each. A few million rows at once bound the heap. */
+    static int parallelReads(NodeContext node, long mostRows) {
+        return node.store().distance().near() ? 8 : Math.clamp((4L << 20) / Math.max(1, mostRows), 8, 64);
+    }
+
     /** Small reads mostly wait, unless the store is a folder. */
     static int parallelReads(NodeContext node) {
         return node.store().distance().near() ? 4 : 256;

@@ -1,7 +1,9 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Provenance;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,20 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Target(DataFile file, Provenance provenance, int firstStep, int endStep, int @Nullable [] suspects) {
+    /** A row that is dead already need not be read. */
+    Target sparing(DeletionVector dead) {
+        return suspects == null
+                ? this
+                : new Target(
+                        file,
+                        provenance,
+                        firstStep,
+                        endStep,
+                        Arrays.stream(suspects)
+                                .filter(position -> !dead.kills(position, Long.MAX_VALUE))
+                                .toArray());
+    }
+
     String name() {
         return provenance.nameOf(file.source().location());
     }

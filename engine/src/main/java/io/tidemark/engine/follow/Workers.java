@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Runs a follower's tasks. They read only the source and the latest vectors, so they need no pin against cleanup. */
 record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String tableId) {
@@ -27,10 +29,15 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
 
     /** @param small they take moments, so they run beside the workers' slots, as reads are waiting */
     <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small) {
-        return runAll(tasks, small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true));
+        return runAll(tasks, small, () -> false);
     }
 
-    <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group) {
+    /** Throws {@code refused} once the tasks are overtaken. */
+    <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small, BooleanSupplier overtaken) {
+        return runAll(tasks, small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true), overtaken);
+    }
+
+    <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group, BooleanSupplier overtaken) {
         List<CompletableFuture<Result>> submitted = tasks.stream()
                 .map(task -> board.submit(tableId, task, group, null))
                 .toList();
@@ -40,6 +47,9 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
                 while (!scheduler.awaitDone(submitted.get(i), CHECK_INTERVAL)) {
                     if (!lifetime.alive()) {
                         throw Term.ended();
+                    }
+                    if (overtaken.getAsBoolean()) {
+                        throw ErrorCode.REFUSED.error("An index has become ready, and does this more cheaply");
                     }
                 }
                 results.add(scheduler.await(submitted.get(i)).get(tasks.get(i).resultType()));

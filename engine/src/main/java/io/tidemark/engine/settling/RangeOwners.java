@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  * Which worker keeps each range of a table's record-key index. Every sequencer works out the same from the same workers, and one
  * that comes or goes moves few ranges.
  */
-final class RangeOwners {
+public final class RangeOwners {
     /** A table of this many rows has one range, and one of n times as many has the root of n: 32 for 30 billion. */
     private static final int TASKS_OF_ROWS_IN_A_RANGE = 8;
 
@@ -48,7 +48,7 @@ final class RangeOwners {
     /** It never falls within a term, as other ranges need other copies. */
     private volatile long keepersForIngest;
 
-    RangeOwners(Term term) {
+    public RangeOwners(Term term) {
         this.term = term;
         this.termName = Long.toHexString(term.scheduler().random().nextLong());
     }
@@ -59,7 +59,7 @@ final class RangeOwners {
     }
 
     /** For each range its worker. */
-    List<String> choose(TableState state) {
+    public List<String> choose(TableState state) {
         shunnedUntilNanos
                 .values()
                 .removeIf(until -> term.scheduler().since(until).isPositive());
@@ -80,7 +80,7 @@ final class RangeOwners {
     }
 
     /** A keeper may hang while it goes on polling, so a task that takes very long also goes to any worker. */
-    <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
+    public <R> CompletableFuture<R> run(Job job, Task<R> task, TaskGroup group, String keeper) {
         CompletableFuture<R> bound = job.run(task, group, keeper);
         return term.scheduler().fork(() -> {
             if (term.scheduler().awaitDone(bound, HUNG_AFTER)) {

@@ -14,6 +14,7 @@ import io.tidemark.engine.compaction.CarryDeletes;
 import io.tidemark.engine.compaction.CompactFiles;
 import io.tidemark.engine.folding.FoldDeletes;
 import io.tidemark.engine.folding.MergeDeletes;
+import io.tidemark.engine.follow.ProbeDeletedKeys;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
@@ -36,6 +37,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexFiles.class),
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
+    @JsonSubTypes.Type(ProbeDeletedKeys.class),
     @JsonSubTypes.Type(MergeRange.class),
     @JsonSubTypes.Type(IndexGaps.class),
     @JsonSubTypes.Type(ClipPieces.class),

@@ -181,7 +181,8 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
                 + (entry instanceof DeleteFile deletes
                         ? " " + deletes.contentOffset() + " " + deletes.equalityFieldIds()
                         : "");
-        return KeyHash.of(identity.getBytes(StandardCharsets.UTF_8));
+        // The 48 bits of a key's hash alone would be too few for a large manifest.
+        return KeyHash.of(identity.getBytes(StandardCharsets.UTF_8)) ^ ((long) identity.hashCode() << Integer.SIZE);
     }
 
     /** One entry for each of these hashes. */

@@ -76,6 +76,11 @@ public final class SourceWriter {
         return () -> source.makeCurrent(before);
     }
 
+    public void upsert() {
+        sequence++;
+        write(true);
+    }
+
     /** Changes the current snapshot and keeps its id, so the table is as if following had missed something. */
     public void amend() {
         SourceSnapshot old = source.current().snapshot();

@@ -1,0 +1,76 @@
+package io.tidemark.engine.follow;
+
+import io.tidemark.core.Since;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.key.HashRange;
+import io.tidemark.format.run.HashProbe;
+import io.tidemark.format.run.ShardAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the entries of ascending hashes in the runs of a hash index. It reads no data file, and its worker comes to keep a copy
+ * of the range, as for settling.
+ *
+ * @param runs the shards of each
+ * @param most it gives up beyond this many entries
+ */
+@Since(4)
+@SuppressWarnings("ArrayRecordComponent")
+public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, long[] hashes, long most)
+        implements Task<ProbeDeletedKeys.Hits> {
+    /** A step may hold 13 MB. */
+    private static final int PARALLEL_STEPS = 8;
+
+    private static final int PARALLEL_RUNS = 32;
+
+    /** @param ordinals for each run; none if there were too many */
+    public record Hits(List<long[]> ordinals) {}
+
+    private record Step(int run, HashProbe.Step probes) {}
+
+    @Override
+    public Hits run(NodeContext node) {
+        HashProbe probe = new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies());
+        List<Step> steps = node
+                .scheduler()
+                .map(
+                        IntStream.range(0, runs.size()).boxed().toList(),
+                        PARALLEL_RUNS,
+                        run -> probe.plan(runs.get(run), kept, hashes).stream().map(probes -> new Step(run, probes)))
+                .stream()
+                .flatMap(ofRun -> ofRun)
+                .toList();
+        AtomicLong room = new AtomicLong(most);
+        List<long[]> found = node.scheduler().map(steps, PARALLEL_STEPS, step -> {
+            LongStream.Builder ordinals = LongStream.builder();
+            step.probes.run((_, ordinal) -> {
+                if (room.decrementAndGet() >= 0) {
+                    ordinals.add(ordinal);
+                }
+            });
+            return ordinals.build().toArray();
+        });
+        if (room.get() < 0) {
+            return new Hits(List.of());
+        }
+        List<LongStream.Builder> byRun =
+                Stream.generate(LongStream::builder).limit(runs.size()).toList();
+        for (int i = 0; i < steps.size(); i++) {
+            Arrays.stream(found.get(i)).forEach(byRun.get(steps.get(i).run));
+        }
+        return new Hits(byRun.stream()
+                .map(ordinals -> ordinals.build().sorted().toArray())
+                .toList());
+    }
+
+    @Override
+    public Class<Hits> resultType() {
+        return Hits.class;
+    }
+}
