@@ -37,5 +37,8 @@ The cost is one rewrite of a run in half a period of erasure, while rows of its 
 
 ## Beside an unreadable file
 
-Known bug `operator/14` needed no new code. `HeldKeys` was switched off below level 3, where every new cluster was for its first five minutes. The record keys of later commits still stay
-until the file is back or given up, since they alone tell which of its rows are dead.
+Known bug `operator/14` needed no new code. `HeldKeys` was switched off below level 3, where every new cluster was for its first five minutes. 
+
+That left the record keys of later commits, which alone tell which of that file's rows are dead, and a key is often an e-mail address. Only two things read a stored key. Settling takes its hash and its digest,
+and the tail compares it with a row's key. Both can do with the digest, so at level 4 a moved key set holds digests in place of keys. The delete log has always trusted those. They stay until the file is back or given up.
+The copy used to be streamed, and is now built in memory, under the same gate as a commit's keys.

@@ -253,6 +253,26 @@ class ErasureTest {
         assertThat(table.get("/rows").column("id")).containsExactlyInAnyOrder("1", "3");
     }
 
+    @Test
+    void notEvenAKeyStaysBesideAFileThatCannotBeRead() throws IOException {
+        Api server = cluster.start("both");
+        Api table = server.createTable("people", "'key': ['name']", "id long", "name string");
+        Path file = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n5,b\n6,c\n");
+        table.importFiles(file).ok();
+        Path away = Files.move(file, dir.resolve("away.parquet"));
+        table.write("id,name\n2," + NAME + "\n3,c\n");
+        table.erase("name\n" + NAME + "\nb\n");
+
+        table.post("/compact", "{'purge': true}");
+        table.post("/clean", "{'retain_seconds': 0, 'purge': true}").ok();
+
+        assertThat(holders()).isEmpty();
+        Files.move(away, file);
+        assertThat(table.get("/rows").column("id")).containsExactlyInAnyOrder("1", "3");
+        table.post("/compact", "{}").ok();
+        assertThat(table.get("/rows").column("id")).containsExactlyInAnyOrder("1", "3");
+    }
+
     private static Path parquet(Api server, Path file, String rows) throws IOException {
         Api source = server.createTable("t" + Math.abs((long) file.hashCode()), "", "id long", "name string");
         source.write("id,name\n" + rows);

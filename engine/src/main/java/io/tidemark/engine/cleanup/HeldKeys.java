@@ -1,33 +1,34 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
-import io.tidemark.store.Upload;
 import io.tidemark.timeline.change.KeysMoved;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /**
  * A file that cannot be read keeps every later commit's keys in the tail. They share their objects with the commits' index
- * entries, so they are copied to objects of their own.
+ * entries, and a key may itself be personal. So their digests are put into objects of their own.
  */
 record HeldKeys(Term term) {
     private static final int COMMITS_PER_RECORD = 1000;
     private static final int PARALLEL_COPIES = 4;
-    private static final int READ_BYTES = 4 << 20;
+    /** A hash and a digest, each held twice while the key set is sealed, and then read back. */
+    private static final long BYTES_PER_KEY = 72;
 
     /** Readers load the tail again after a move, so by itself it comes only twice in a period of erasure. */
     void move(Effort effort) {
@@ -40,15 +41,21 @@ record HeldKeys(Term term) {
                 .tail()
                 .between(0, Math.min(state.horizon(), state.tail().log().floor()))
                 .stream()
-                .filter(commit -> commit.parts().stream()
-                        .anyMatch(keys ->
-                                keys.slice().location().startsWith(state.paths().uploads())))
+                .filter(commit -> commit.parts().stream().anyMatch(keys -> mustMove(keys, state)))
                 .map(TailCommit::instant)
                 .toList();
         for (List<Long> instants : Groups.ofSize(held, COMMITS_PER_RECORD)) {
             // Keys that are lost must not hold up the rest of cleanup.
             term.lifetime().attempt("Moving keys of table " + state.name(), () -> move(instants, effort));
         }
+    }
+
+    private static boolean mustMove(KeysRef keys, TableState state) {
+        return keys.slice().location().startsWith(state.paths().uploads()) || (mayDigest(state) && !keys.digested());
+    }
+
+    private static boolean mayDigest(TableState state) {
+        return state.header().level() >= KeysRef.LEVEL_OF_DIGESTS;
     }
 
     private boolean movedLately(TableState state) {
@@ -70,43 +77,30 @@ record HeldKeys(Term term) {
                             commit -> new TailCommit(
                                     commit.instant(),
                                     commit.parts().stream()
-                                            .map(keys -> copy(job, keys))
+                                            .map(keys -> mustMove(keys, job.snapshot()) ? copy(job, keys) : keys)
                                             .toList()));
             job.await(job.record(new KeysMoved(job.pin(), moved)));
         }
     }
 
     private KeysRef copy(Job job, KeysRef keys) {
-        Slice copy = new Slice(
-                job.output().names(term.node(), "keys").get(), 0, keys.slice().length());
-        Twins.either(() -> copy(keys, keys.slice(), copy), () -> copy(keys, Twins.of(keys.slice()), copy));
-        copy(keys, copy, Twins.of(copy));
-        return new KeysRef(copy, keys.count());
-    }
-
-    /** It is read back, since the original is deleted on the strength of it. */
-    private Slice copy(KeysRef keys, Slice from, Slice copy) {
-        // Rot must not be copied, while the other copy may be sound.
-        Readers.of(term.node()).afresh().keySets().requireSound(new KeysRef(from, keys.count()));
-        CRC32C written = new CRC32C();
-        try (Upload upload = term.node().store().upload(copy.location())) {
-            read(from, bytes -> {
-                upload.write(bytes, 0, bytes.length);
-                written.update(bytes);
-            });
-            upload.finish();
-        }
-        CRC32C stored = new CRC32C();
-        read(copy, stored::update);
-        if (stored.getValue() != written.getValue()) {
-            throw ErrorCode.UNAVAILABLE.error("The store did not keep the keys in " + copy.location());
-        }
-        return copy;
-    }
-
-    private void read(Slice slice, Consumer<byte[]> reader) {
-        for (long offset = 0; offset < slice.length(); offset += READ_BYTES) {
-            reader.accept(term.node().store().read(slice.slice(offset, Math.min(READ_BYTES, slice.length() - offset))));
-        }
+        long memory = BYTES_PER_KEY * keys.count() + 2 * keys.slice().length();
+        return HeapGate.during(
+                term.scheduler(), memory, "the keys in " + keys.slice().location(), () -> {
+                    boolean digesting = mayDigest(job.snapshot());
+                    KeySetBuilder builder = new KeySetBuilder(digesting);
+                    Readers.of(term.node())
+                            .keySets()
+                            .forEachKey(
+                                    keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
+                    byte[] bytes = builder.finish();
+                    String location = job.output().names(term.node(), "keys").get();
+                    Twins.put(term.node().store(), location, bytes);
+                    // The original is deleted on the strength of this.
+                    if (!Arrays.equals(term.node().store().get(location), bytes)) {
+                        throw ErrorCode.UNAVAILABLE.error("The store did not keep the keys in " + location);
+                    }
+                    return new KeysRef(new Slice(location, 0, bytes.length), keys.count(), digesting);
+                });
     }
 }

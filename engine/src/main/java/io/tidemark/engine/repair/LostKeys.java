@@ -106,7 +106,7 @@ public record LostKeys(Term term) implements UnreadableFiles.KeyRemaker {
     private Optional<byte[]> encode(Readers readers, TableState state, DataFile file, KeysRef place) {
         String user = "the record keys of " + file.source().location();
         return HeapGate.during(term.scheduler(), BYTES_PER_KEY * file.rows(), user, () -> {
-            KeySetBuilder keys = new KeySetBuilder();
+            KeySetBuilder keys = new KeySetBuilder(place.digested());
             readers.parquet().open(file.source()).readKeys(state.schema().keyColumns(), keys::add);
             return KeysAlone.encode(place, keys.finish(), file.source());
         });

@@ -9,7 +9,6 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.vector.DeleteLogShard;
@@ -76,14 +75,11 @@ public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) im
 
     private static DigestRows read(Stretch stretch, KeySetReader keySets) {
         DigestRows writes = new DigestRows();
-        keySets.forEachKey(
+        keySets.forEachDigest(
                 stretch.keys(),
                 stretch.from(),
                 stretch.to(),
-                (position, bytes, start, end) -> writes.add(
-                        KeyHash.of(bytes, start, end),
-                        Address.of(stretch.number(), position),
-                        KeyDigest.of(bytes, start, end)));
+                (position, hash, digest) -> writes.add(hash, Address.of(stretch.number(), position), digest));
         return writes;
     }
 }

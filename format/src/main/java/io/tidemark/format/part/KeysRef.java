@@ -1,6 +1,20 @@
 package io.tidemark.format.part;
 
+import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 
-/** The stored record keys of one part, in row order. */
-public record KeysRef(Slice slice, int count) {}
+/**
+ * The stored record keys of one part, in row order.
+ *
+ * @param digested each key has been erased, and its digest stands in its place. The hashes are still those of the keys.
+ */
+public record KeysRef(
+        Slice slice,
+        int count,
+        @Since(KeysRef.LEVEL_OF_DIGESTS) boolean digested) {
+    public static final int LEVEL_OF_DIGESTS = 4;
+
+    public KeysRef(Slice slice, int count) {
+        this(slice, count, false);
+    }
+}

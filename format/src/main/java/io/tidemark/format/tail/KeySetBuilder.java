@@ -3,8 +3,10 @@ package io.tidemark.format.tail;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyLimit;
+import io.tidemark.format.part.KeysRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ public final class KeySetBuilder {
     /** A reader holds a whole block, and written keys can fill this much. */
     private static final int MAX_BLOCK_BYTES = KeySetFormat.KEYS_PER_BLOCK * KeyLimit.MAX_BYTES;
 
+    private final boolean digesting;
     private final List<byte[]> blocks = new ArrayList<>();
     private final int[] openOffsets = new int[KeySetFormat.KEYS_PER_BLOCK + 1];
     private byte[] openBytes = new byte[64];
@@ -27,6 +30,15 @@ public final class KeySetBuilder {
     private long[] hashes = new long[8];
     private int count;
     private long blockBytes;
+
+    public KeySetBuilder() {
+        this(false);
+    }
+
+    /** @param digesting for a {@linkplain KeysRef#digested digested} key set */
+    public KeySetBuilder(boolean digesting) {
+        this.digesting = digesting;
+    }
 
     public void add(KeyBatch keys) {
         addDeleted(KeyLimit.check(keys));
@@ -62,7 +74,16 @@ public final class KeySetBuilder {
         return all.array();
     }
 
-    private void add(byte[] bytes, int start, int end) {
+    public void add(byte[] bytes, int start, int end) {
+        long hash = KeyHash.of(bytes, start, end);
+        if (digesting) {
+            add(hash, KeySetFormat.digestOf(bytes, start, end), 0, KeyDigest.BYTES);
+        } else {
+            add(hash, bytes, start, end);
+        }
+    }
+
+    private void add(long hash, byte[] bytes, int start, int end) {
         int used = openOffsets[openCount];
         int needed = used + end - start;
         if (count == MAX_KEYS || blockBytes + needed > MAX_BYTES) {
@@ -76,7 +97,7 @@ public final class KeySetBuilder {
         if (count == hashes.length) {
             hashes = Arrays.copyOf(hashes, count * 2);
         }
-        hashes[count++] = KeyHash.of(bytes, start, end);
+        hashes[count++] = hash;
         if (needed > openBytes.length) {
             openBytes = Arrays.copyOf(openBytes, Math.max(needed, used * 2));
         }

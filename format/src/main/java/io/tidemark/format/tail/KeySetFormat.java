@@ -6,6 +6,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.parquet.page.Codecs;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -103,5 +104,19 @@ final class KeySetFormat {
         } catch (ZstdException e) {
             throw new DamagedObjectException(location, "a block of keys does not decompress", e);
         }
+    }
+
+    /** What a digested key set holds in place of a key. */
+    static byte[] digestOf(byte[] bytes, int start, int end) {
+        KeyDigest digest = KeyDigest.of(bytes, start, end);
+        return ByteBuffer.allocate(KeyDigest.BYTES)
+                .putLong(digest.high())
+                .putLong(digest.low())
+                .array();
+    }
+
+    static KeyDigest digestAt(byte[] bytes, int start) {
+        ByteBuffer stored = ByteBuffer.wrap(bytes, start, KeyDigest.BYTES);
+        return new KeyDigest(stored.getLong(), stored.getLong());
     }
 }

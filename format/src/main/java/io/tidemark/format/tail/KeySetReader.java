@@ -8,6 +8,8 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.run.Search;
@@ -92,13 +94,38 @@ public final class KeySetReader {
         return found;
     }
 
-    /** Gives the keys from one position up to another, in bounded memory and past the cache. */
+    /** Takes a key's place in its part, its hash and its digest. */
+    public interface DigestVisitor {
+        void visit(int position, long hash, KeyDigest digest);
+    }
+
+    /** As {@link #forEachKey}, and the same whether or not the key set is digested. */
+    public void forEachDigest(KeysRef keys, int from, int to, DigestVisitor visitor) {
+        if (keys.digested()) {
+            long[] hashes = hashes(keys);
+            forEachKey(
+                    keys,
+                    from,
+                    to,
+                    (position, bytes, start, end) ->
+                            visitor.visit(position, hashes[position], KeySetFormat.digestAt(bytes, start)));
+        } else {
+            forEachKey(
+                    keys,
+                    from,
+                    to,
+                    (position, bytes, start, end) ->
+                            visitor.visit(position, KeyHash.of(bytes, start, end), KeyDigest.of(bytes, start, end)));
+        }
+    }
+
+    /** Gives what is stored of the keys from one position up to another, in bounded memory and past the cache. */
     public void forEachKey(KeysRef keys, int from, int to, KeyVisitor visitor) {
         KeyBlocks blocks = fromEither(keys, copy -> blocks(copy, copy.slice().length() <= MAX_BYTES_TO_KEEP));
         int endBlock = blockOf(to - 1) + 1;
         for (int first = blockOf(from), end; first < endBlock; first = end) {
             long start = blocks.start(first);
-            end = endOfRead(blocks, first, endBlock);
+            end = Search.first(first + 1, endBlock, next -> blocks.start(next + 1) - start > MAX_READ_BYTES);
             byte[] bytes = blocks.whole() ? blocks.all() : readBlocks(keys, blocks, first, end);
             for (int block = first; block < end; block++) {
                 KeyBatch batch = blocks.open(block, bytes, blocks.whole() ? 0 : start);
@@ -110,39 +137,20 @@ public final class KeySetReader {
         }
     }
 
-    /** Reads all of this very copy. */
-    public void requireSound(KeysRef keys) {
-        hashes(
-                keys,
-                read(keys, 0, KeySetFormat.hashesLength(keys.count())),
-                keys.slice().location());
-        KeyBlocks blocks = blocks(keys, false);
-        int endBlock = blockOf(keys.count() - 1) + 1;
-        for (int first = 0, end; first < endBlock; first = end) {
-            end = endOfRead(blocks, first, endBlock);
-            checkedBlocks(keys, blocks, first, end);
-        }
-    }
-
-    private static int endOfRead(KeyBlocks blocks, int first, int endBlock) {
-        return Search.first(first + 1, endBlock, next -> blocks.start(next + 1) - blocks.start(first) > MAX_READ_BYTES);
-    }
-
     /** They are checked here, since a visitor cannot be given its keys again. */
     private byte[] readBlocks(KeysRef keys, KeyBlocks blocks, int first, int end) {
-        return fromEither(keys, copy -> checkedBlocks(copy, blocks, first, end));
-    }
-
-    private byte[] checkedBlocks(KeysRef keys, KeyBlocks blocks, int first, int end) {
         long start = blocks.start(first);
-        byte[] bytes = read(keys, KeySetFormat.hashesLength(keys.count()) + start, blocks.start(end) - start);
-        blocks.check(first, end, bytes);
-        return bytes;
+        return fromEither(keys, copy -> {
+            byte[] bytes = read(copy, KeySetFormat.hashesLength(copy.count()) + start, blocks.start(end) - start);
+            blocks.check(first, end, bytes);
+            return bytes;
+        });
     }
 
     private static <T> T fromEither(KeysRef keys, Function<KeysRef, T> read) {
         return Twins.either(
-                () -> read.apply(keys), () -> read.apply(new KeysRef(Twins.of(keys.slice()), keys.count())));
+                () -> read.apply(keys),
+                () -> read.apply(new KeysRef(Twins.of(keys.slice()), keys.count(), keys.digested())));
     }
 
     private static boolean joins(KeyBlocks blocks, int block, long from, long to) {

@@ -70,8 +70,12 @@ public final class TailSearch {
         Map<PartKeys, List<byte[]>> real = keys.keys(positions, scheduler);
         byPart.forEach((part, ofPart) -> {
             Iterator<byte[]> written = Objects.requireNonNull(real.get(part)).iterator();
-            ofPart.forEach(hit -> hit.confirmed = Arrays.equals(written.next(), hit.key));
+            ofPart.forEach(hit -> hit.confirmed = Arrays.equals(written.next(), asStored(hit.key, part)));
         });
+    }
+
+    private static byte[] asStored(byte[] key, PartKeys part) {
+        return part.keys().digested() ? KeySetFormat.digestOf(key, 0, key.length) : key;
     }
 
     private @Nullable TailEntry nextCandidate(TailHit hit) {

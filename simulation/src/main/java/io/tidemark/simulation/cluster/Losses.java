@@ -92,7 +92,14 @@ public final class Losses {
         String lost = cluster.world().dice().oneOf(List.of(object, Twins.of(object)));
         cluster.oracle().sabotage(lost);
         cluster.oracle().auditEverything();
-        insist(() -> client.execute(new Repair(List.of(), false, false)));
+        try {
+            insist(() -> client.execute(new Repair(List.of(), false, false)));
+        } catch (TidemarkException e) {
+            // An odd worker may call the data files changed. A repair names them once it has done all else.
+            if (e.code() != ErrorCode.DAMAGED || !e.getMessage().contains(Violation.PLANNED)) {
+                throw e;
+            }
+        }
         Violation.unless(
                 cluster.stores(lost)
                         || NamedObjects.of(cluster.oracle().state()).noneMatch(lost::equals),

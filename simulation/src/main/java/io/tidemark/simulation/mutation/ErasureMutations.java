@@ -37,6 +37,11 @@ final class ErasureMutations {
                     "Leave it lost",
                     new Edit("TwinRepair", "sound.size() == 1", "false")),
             new Mutation(
+                    "held-digests",
+                    "A key that has been erased still kills its rows",
+                    "Settle the digest as if it were the key",
+                    new Edit("KeySetReader", "if (keys.digested())", "if (false)")),
+            new Mutation(
                     "erased-noted",
                     "An index knows exactly which entries it lacks",
                     "Keep the note when a file is indexed anew",

@@ -35,7 +35,7 @@ final class EvidenceMutations {
                     "held-keys-read",
                     "Keys that are moved are read back before their originals go",
                     "Take the put's reply for proof",
-                    new Edit("HeldKeys", "read(copy, stored::update);", "stored = written;")),
+                    new Edit("HeldKeys", "term.node().store().get(location)", "bytes")),
             new Mutation(
                             "receipts-read",
                             "So are receipts that move to the store",
