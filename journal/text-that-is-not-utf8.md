@@ -21,7 +21,7 @@ Five places needed to know it: the page reader, the key reader, the key writer, 
 ## Siblings
 
 - An Iceberg filter with U+FFFD in a literal may stand for any bad bytes, so it uses no index. Searching the prefix before that character would be quicker, but such filters are rare.
-- Java's readers replace bad bytes before they compare bounds. Byte 0x80 sorts before `é`, and its replacement after. So a chunk that we write with such a value has no bounds, and we take no bound that is such a value. This is reasoned, and I did not see a reader fail.
+- Java's readers replace bad bytes before they compare bounds. Byte 0x80 sorts before `é`, and its replacement after. So a chunk that we write with such a value has no bounds, and we take no bound that is such a value. Spark 4.1 showed it: it missed the value `\x80` in a file that it had written itself, with and without an index, and found it once compaction had rewritten the file.
 - A folder whose column is text in one file and unmarked bytes in another got `binary` if some bytes were not UTF-8. Knowing that takes a read of the column, so it is now always `string`.
 
 ## Left
