@@ -9,6 +9,7 @@ import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.model.Judge;
 import io.tidemark.bench.model.Ledger;
 import io.tidemark.bench.rig.ImitatedS3;
+import io.tidemark.bench.rig.Requests;
 import io.tidemark.bench.rig.Rig;
 import io.tidemark.bench.scenario.CustomerMeter.Step;
 import io.tidemark.bench.traffic.IndexKind;
@@ -147,13 +148,16 @@ public final class CustomerJob implements AutoCloseable {
         private static String describe(String name, Step step) {
             return String.format(
                     Locale.ROOT,
-                    "%-8s %.1f s, %.1f core-seconds, %.3f%% of the table read (%.3f%% with later files), %.1f requests a file",
+                    "%-8s %.1f s, %.1f core-seconds, %.3f%% of the table read (%.3f%% with later files), %.1f requests a file, %d got 503",
                     name,
                     step.seconds(),
                     step.nodes().coreSeconds(),
                     step.percentRead(),
                     step.percentReadWithLaterFiles(),
-                    step.requestsPerFile());
+                    step.requestsPerFile(),
+                    step.store().values().stream()
+                            .mapToLong(Requests::throttled)
+                            .sum());
         }
 
         private static String describe(Asked asked) {

@@ -17,7 +17,7 @@ final class CustomerMeter {
     /**
      * @param percentRead of the bytes of the files that the table began with
      * @param percentReadWithLaterFiles the same with the files that were written meanwhile, on both sides of the share
-     * @param requestsPerFile for the files that the table began with
+     * @param requestsPerFile for the files that the table began with, without those that got 503
      * @param benchCoreSeconds of the writers, the source's upkeep and the gateway
      */
     record Step(
@@ -59,7 +59,7 @@ final class CustomerMeter {
                 seconds,
                 100.0 * first.bytesRead() / lake.firstBytes(),
                 100.0 * all.bytesRead() / (lake.firstBytes() + lake.laterBytes()),
-                (double) first.requests() / lake.firstFileCount(),
+                (double) (first.requests() - first.throttled()) / lake.firstFileCount(),
                 nodes.read(),
                 s3.minioCpu().minus(minioBefore).toMillis() / 1e3,
                 ownCpu().minus(benchBefore).toMillis() / 1e3,
