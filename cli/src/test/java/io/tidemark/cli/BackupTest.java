@@ -224,7 +224,7 @@ class BackupTest {
             byte[] encoded = manifest.encode();
             Manifest.Stored stored = manifest.storedAt(put.apply("metadata/" + id + ".avro", encoded), encoded.length);
             String list = put.apply("metadata/list-" + id + ".avro", Manifest.encodeList(List.of(stored)));
-            Map<String, Object> snapshot = Map.of(
+            Map<String, Object> snapshot = new HashMap<>(Map.of(
                     "snapshot-id",
                     id,
                     "sequence-number",
@@ -234,7 +234,10 @@ class BackupTest {
                     "manifest-list",
                     list,
                     "summary",
-                    Map.of("operation", "append"));
+                    Map.of("operation", "append")));
+            if (first > 0) {
+                snapshot.put("parent-snapshot-id", (1L << 40) + first);
+            }
             site.client.post(
                     "/iceberg/v1/namespaces/default/tables/t",
                     Map.of(
