@@ -374,10 +374,16 @@ final class Mirror {
                 deletes.revived().forEach(id -> renewed.put(id, round.renew(id)));
                 deletes.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
             }
-            if (!shares.isEmpty() && term.state().instant() >= firstInstant) {
-                lead = Math.min(LONGEST_LEAD, lead * 10);
+            try {
+                record(
+                        round,
+                        vectors.isEmpty() ? null : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors));
+            } catch (TidemarkException e) {
+                if (term.state().instant() >= firstInstant) {
+                    lead = Math.min(LONGEST_LEAD, lead * 10);
+                }
+                throw e;
             }
-            record(round, vectors.isEmpty() ? null : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors));
             return true;
         }
     }
