@@ -44,8 +44,6 @@ final class Mirror {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MOST_STEPS = 64;
     private static final double ENTRIES_PER_TASK = 20_000;
-    /** This many entries of delete files take the heap of one data file. */
-    private static final int DELETES_PER_FILE = 4;
 
     static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
@@ -245,12 +243,11 @@ final class Mirror {
     /** A few tasks at a time, so that a list which the heap cannot take is refused before it is all here. */
     private List<SourceFile> entriesOf(SourceSnapshot snapshot, String layout) {
         long most = mostFiles();
-        int mostEntries =
-                Follower.isAtLevel4(term.state()) ? Math.clamp(most * DELETES_PER_FILE + 1, 1, Integer.MAX_VALUE) : 0;
+        long mostWeight = most * ReadParts.WEIGHT_OF_A_FILE;
         List<SourcePart> parts =
                 workers.run(new ListParts(layout, snapshot.listing()), true).list();
         List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
-                .map(group -> new ReadParts(layout, group, mostEntries))
+                .map(group -> new ReadParts(layout, group, Follower.isAtLevel4(term.state()) ? mostWeight : 0))
                 .toList();
         List<SourceFile> entries = new ArrayList<>();
         long weight = 0;
@@ -258,11 +255,9 @@ final class Mirror {
                 Groups.ofSize(tasks, Math.clamp(most / (long) ENTRIES_PER_TASK, 1, tasks.size() + 1))) {
             for (ReadParts.Entries read : workers.runAll(some, tasks.size() == 1)) {
                 entries.addAll(read.list());
-                weight += read.list().stream()
-                        .mapToLong(file -> file.holdsRows() ? DELETES_PER_FILE : 1)
-                        .sum();
+                weight += read.list().stream().mapToLong(ReadParts::weightOf).sum();
             }
-            if (weight > most * DELETES_PER_FILE) {
+            if (weight > mostWeight) {
                 throw ErrorCode.TOO_LARGE.error("Cannot follow a snapshot of over " + most
                         + " files: they would not fit the smallest server's heap beside the open tables."
                         + " Give every server more memory, about 6 KiB for each file, or compact the source.");

@@ -7,6 +7,7 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -20,8 +21,8 @@ public interface SourceReader extends DeleteRule {
     /** Together they hold every data file and delete file of the snapshot. */
     List<SourcePart> parts(String listing);
 
-    /** It stops after {@code most}. */
-    List<SourceFile> files(SourcePart part, int most);
+    /** It stops after the first file that fails the test. */
+    List<SourceFile> files(SourcePart part, Predicate<SourceFile> goesOn);
 
     /** One share of the snapshot's data files. It checks the methods above, so it takes nothing from them or from a cache. */
     Census census(String listing, int share, int shares);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
@@ -58,9 +59,9 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
     }
 
     @Override
-    public List<SourceFile> files(SourcePart part, int most) {
+    public List<SourceFile> files(SourcePart part, Predicate<SourceFile> goesOn) {
         List<SourceFile> files = new ArrayList<>();
-        manifests.read(part, entry -> files.add(manifests.describe(entry)) && files.size() < most);
+        manifests.read(part, entry -> files.add(manifests.describe(entry)) && goesOn.test(files.getLast()));
         return files;
     }
 

@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** How one process sees the source: a look takes time each way, and all else is read from the store. */
@@ -64,9 +64,10 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
             }
 
             @Override
-            public List<SourceFile> files(SourcePart part, int most) {
-                return Stream.of(Smile.read(store.get(part.path()), SourceFile[].class))
-                        .limit(most)
+            public List<SourceFile> files(SourcePart part, Predicate<SourceFile> goesOn) {
+                List<SourceFile> all = List.of(Smile.read(store.get(part.path()), SourceFile[].class));
+                return all.stream()
+                        .limit(all.stream().takeWhile(goesOn).count() + 1)
                         .toList();
             }
 
@@ -95,7 +96,7 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
             }
 
             private List<SourceFile> filesAt(String listing) {
-                return scheduler.map(parts(listing), PARALLEL_READS, part -> files(part, Integer.MAX_VALUE)).stream()
+                return scheduler.map(parts(listing), PARALLEL_READS, part -> files(part, _ -> true)).stream()
                         .flatMap(List::stream)
                         .toList();
             }
