@@ -24,6 +24,9 @@ A rolling upgrade is owed from 0.4.0 alone. Level 3 is the floor (`FeatureLevel.
 - Reading clippings with the magic word `TMCL`, and page tokens with no history: 0.4.0 makes both while a table is at level 1.
 - The question `has-passed:`, the term in an output's prefix, and denials as text: 0.4.0 speaks them.
 
+A second reading of the list found three remains: a reply that only older workers were given, a level test before block sums, and an export's defaults for a server that sends no inventory.
+Those defaults had let `ExporterTest` run with its checks of dead rows and footers switched off.
+
 `DeleteObjects` left the released schemas by hand. No node of 0.4.0 sends it, and it was never stored.
 
 ## Tests that went
@@ -33,6 +36,8 @@ A rolling upgrade is owed from 0.4.0 alone. Level 3 is the floor (`FeatureLevel.
 | `OlderPeersTest`, `ServerDirectoryTest` | They covered the introductions of nodes that are now refused. `StartingLevelTest` covers the refusals, and `CopiedStoreTest` strangers. |
 | `SnapshotIdsTest`, two cases | One needed a server of 0.3.0, and one a table made at level 2. `StoredTableTest` now checks that an old table keeps its ids when it is raised. |
 | `GiveUpTest`, two cases; `SharedWorkTest` and `RejectedRepeatTest`, one each | Each played a worker or a sequencer of 0.3.0. |
+| `FailoverTest`, two cases | Each played a server of 0.3.0, which answered `exists` to the repeat of a creation that it had made. `RepeatedRequestsTest.theCopiesOfACreationMakeOneTableOrIndex` shows that a server knows its own. |
+| `ImportedValuesTest.durationsAreWrittenThroughAServerThatKnowsNoUnits` | It played a server of 0.3.0. |
 | `ClosingTest` and `PieceExchangeTest`, one parameter each | The setting `closing_wait_millis` and the writing of the old magic word are gone. |
 | Known bugs `operator/44`, `61` and `known-39` | They need a running node of 0.2.0 or 0.3.0. |
 | Known bug `operator/47` | Its data cannot be told from right data, so it is a note in the changelog. |

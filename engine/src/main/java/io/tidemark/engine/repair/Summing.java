@@ -27,11 +27,9 @@ record Summing(Term term) {
     private static final int PARALLEL_LOOKS = 16;
 
     static List<DataFile> due(TableState state) {
-        return state.header().level() < FilesSummed.FEATURE_LEVEL
-                ? List.of()
-                : state.filesAt(state.instant())
-                        .filter(file -> lacksSums(file.source()))
-                        .toList();
+        return state.filesAt(state.instant())
+                .filter(file -> lacksSums(file.source()))
+                .toList();
     }
 
     /** Those whose stored sums are lost, so that each node reads all of the file for its first row. */

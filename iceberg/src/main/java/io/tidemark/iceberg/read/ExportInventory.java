@@ -62,7 +62,7 @@ public record ExportInventory(JsonNode served) {
                     "it or one of its manifests does not name the table's " + etags.size() + " data files");
         }
         deadRows.forEach((path, listed) -> {
-            long dead = entryOf(path).path(DEAD_ROWS).asLong(listed);
+            long dead = entryOf(path).path(DEAD_ROWS).asLong();
             if (dead != listed) {
                 throw new DamagedObjectException(
                         manifestList, "it leads to " + listed + " deleted rows of " + path + ", which has " + dead);
@@ -74,12 +74,11 @@ public record ExportInventory(JsonNode served) {
         JsonNode entry = entryOf(path);
         String digest = found.digest();
         if (!served.path(HandedFiles.ETAGS).path(path).asText().equals(found.etag())
-                || entry.path(FOOTER_CHECKSUM).asInt(found.footerChecksum()) != found.footerChecksum()
+                || entry.path(FOOTER_CHECKSUM).asInt() != found.footerChecksum()
                 || (digest != null && !digest.equals(entry.path(DIGEST).asText(digest)))) {
             throw new DamagedObjectException(path, "it is not the file that was committed");
         }
-        if (entry.has(PATH_VALUES)
-                && !areSame(entry.get(PATH_VALUES), found.binding().constants())) {
+        if (!areSame(entry.path(PATH_VALUES), found.binding().constants())) {
             throw new DamagedObjectException(path, "its manifest gives it other values than its path had");
         }
     }

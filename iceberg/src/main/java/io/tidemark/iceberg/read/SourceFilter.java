@@ -54,7 +54,7 @@ record SourceFilter(
         return type.typeId() == TypeID.UUID || isFloating(type);
     }
 
-    /** By a client that has only the source's own specs, as one that loaded the table from release 0.3.0. */
+    /** By a client that gets the files under the source's own specs. */
     static boolean mayBeLeftToPartitions(TableMetadata metadata, NestedField column) {
         return metadata.specs().stream()
                 .allMatch(spec -> spec.getFieldsBySourceId(column.fieldId()).stream()

@@ -69,7 +69,7 @@ class ExporterTest {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(schemaOf("long").columns(), bytes);
         List.of(1L, Long.MAX_VALUE, 3L).forEach(number -> writer.write(new Object[] {number}));
-        writer.finish("names.parquet");
+        int footerChecksum = writer.finish("names.parquet").footerChecksum();
         store.put("names.parquet", bytes.toByteArray());
 
         IcebergView view = new IcebergView(SCHEMA, Map.of());
@@ -91,6 +91,10 @@ class ExporterTest {
                 List.of(new MetadataJson.Listed(1, null, 1, 1, Map.of("operation", "append"), list)));
         served.putObject(HandedFiles.ETAGS)
                 .put(file.location(), store.stat("names.parquet").orElseThrow().etag());
+        served.putObject("tidemark-files")
+                .putObject(file.location())
+                .put("dead-rows", dead.getCardinality())
+                .put("footer-checksum", footerChecksum);
         return new Exporter(store, target, scheduler).export(served, true);
     }
 

@@ -234,7 +234,6 @@ class UpkeepTest {
 
     @Test
     void aLargeCountReadsOnlyTheKeysOfRowsThatTheTailMayHaveSuperseded() {
-
         settings = settings.with(Map.of("settle_millis", "100000000", "file_rows", "400"));
         Server server = startWithTwoIndexes();
         for (long first = 0; first < 8000; first += 400) {
@@ -266,7 +265,6 @@ class UpkeepTest {
 
     @Test
     void aCountFindsTheSupersededRowAmongAHotKeysManyVersions() {
-
         settings = settings.with(Map.of("settle_millis", "100000000"));
         Server server = startWithTwoIndexes();
         // The last of each commit's hundred versions is the live one.
