@@ -35,6 +35,9 @@ no rows that only the new name mapping can read. Its filter is `false`, so that 
 
 **A leak that the copies brought.** A purge finds manifests with erased values of paths by the imported files that they name. A copy's entry has the same partition under a path of ours, so its manifest stayed. `ErasureTest.valuesInPaths` caught it, and an outdated copy now counts too.
 
+**What a copy gave up.** With `warehouse=manifests`, a folder `v=-0` used to force a plan, whose filter made `IcebergGenerics` find its rows for `v = 0`. It now reads a copy and tells the two zeros apart, as it does for any row of any table.
+Keeping the plan would have kept such a table from Spark's streams. The test had moved to the default catalog, and now also demands that no partition keeps the copy from an engine.
+
 **A wrong guess.** I looked for a manifest that an incremental scan opens and a table scan does not, to fail the scan of one upsert without a copy. Both skip the same ones.
 
 **Tests.** `test_values_in_paths_are_right_whatever_the_client_calls_itself` and its neighbours in `interop/pyiceberg`, `ManifestReadersTest`, `IncrementalReadTest` and `FollowTest.pyIcebergGetsNoNullInAPartitionAndNoValueThatItWouldLose`.

@@ -189,9 +189,16 @@ class ManifestReadersTest extends WithJavaCatalog {
         for (Expression filter : List.of(
                 Expressions.equal("v", 0.0), Expressions.greaterThanOrEqual("v", 0), Expressions.in("v", 0.0, 1.0))) {
             assertThat(firstColumn(IcebergGenerics.read(west).where(filter))).containsExactly(1L);
+            // With no plan the engine compares the row itself, so no partition may keep the file from it.
+            assertThat(load("west").newScan().filter(filter).planFiles())
+                    .singleElement()
+                    .matches(task -> task.residual().op() != Expression.Operation.TRUE);
         }
         assertThat(firstColumn(IcebergGenerics.read(west).where(Expressions.lessThan("v", 0.0))))
                 .isEmpty();
+        assertThat(IcebergGenerics.read(load("west")).build())
+                .singleElement()
+                .matches(row -> row.getField("v").equals(-0.0));
     }
 
     @Test
