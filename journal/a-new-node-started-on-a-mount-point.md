@@ -20,4 +20,4 @@ The mark is demanded where the layout is first written, and not in the node, so 
 
 **Cost.** One more step before a first start in a folder. Further stores need no mark, so a first start with one of those unmounted claims its mount point. The node then stops working when the disk is mounted, and says so.
 
-**Tests.** `UnmountedFolderTest` and `LocalClusterTest`. No real disk was unmounted.
+**Tests.** `UnmountedFolderTest` and `LocalClusterTest`. No real disk was unmounted. `noClusterStartsOnAMountPoint` replaced the test of `fstab`.

@@ -24,4 +24,4 @@ An index counts once. So "until the count is 0" needed a second count after the 
 
 **Left.** A snapshot from before the duplicates were mended is served with the key, since Iceberg has one list of identifier fields for each schema.
 
-**Test.** `DuplicateKeysTest`.
+**Test.** `DuplicateKeysTest`. Its large import replaced `CommandsTest.buildingTheKeysIndexWarnsOfImportedDuplicates`, whose small one is now refused.

@@ -48,4 +48,5 @@ For a table of 0.4.0 nothing says which columns were added, so only the command 
 We had recorded no unit beside plain numbers, for fear of shutting out the files that match them. That let every later unit in. The first unit that is offered is now recorded, and a wrong one gives a refusal, which loses nothing.
 A time of day is stored as microseconds since midnight, so it counts as a duration of that unit. It needs no kind of its own.
 
-**Tests.** `UnclearInputTest` and `RowFilesTest`.
+**Tests.** `UnclearInputTest` and `RowFilesTest`. Six cases of the latter tested the hidden flag, and `anApostropheThatCouldBeTheGuardIsNeverGuessed` took their place.
+`ImportedValuesTest.aTableWhoseUnitIsUnknownIsNotHeldToALaterOne` demanded the mixing of units, and `UnclearInputTest.durationsKeepToOneUnitAfterAPlainNumberOrATimeOfDay` replaced it.
