@@ -20,6 +20,8 @@ Together they took the first lookup from 70 s to 16 s, and the errors from three
 Quicker rounds then scanned more often during the build, and the share of the table that the job read rose from 1.7% to 2.3%. So the follower no longer starts such a round by itself while the index is being built at full speed.
 A read still starts one. Holding reads until the index is ready would save more, but a build may need the follower to explain a file that the source has expired.
 
+At the standard rate, on 36 files and the same four cores, the table was 11 s of work behind when the writers stopped. Before, on five cores, it had been 124 s. No lookup failed, but the first took 32 s.
+
 ## What is left
 
 - Of those 4 s, 2.5 go to confirming hits: an old key costs a page of its file. Tables of our own log such a delete in doubt and confirm it on reading. A vector cannot say that.
