@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.verify.Verification;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.change.PinTaken;
 import io.tidemark.timeline.state.Pin;
@@ -156,6 +157,8 @@ class LargeVerificationTest {
         String shard = table.fresh().tail().log().shards().getFirst().slice().location();
 
         table.store.delete(List.of(shard));
+        assertThat(warm.verify("by_postcode", null).rows()).isOne();
+        table.store.delete(List.of(Twins.of(shard)));
 
         assertThatThrownBy(() -> warm.verify("by_postcode", null)).hasMessageContaining(shard);
     }
