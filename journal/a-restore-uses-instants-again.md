@@ -39,6 +39,20 @@ A table that has rested since an upgrade is still at level 3, where a fence cann
 
 A server's start takes eight small requests in turn, and a commit or a read none. A read at a past instant takes one more search in the table's history.
 
-**Left.** A backup of release 0.4.0 has no canary, so its restore looks like an upgrade.
+## The backup from before the upgrade
+
+It is the likeliest one to be restored, and it failed twice. It has no canary, so its restore looked like an upgrade. And its tables are at level 3, so even after `tidemark restored` their first fence could not skip.
+The runbook's way round, `--level-delay-seconds 0`, had never been run: a node refuses that value.
+
+| Option | Verdict |
+| --- | --- |
+| Take every upgrade for a restore | Every cluster would get instants of 16 digits. |
+| A delay of one second | The first fence can still come before the level. |
+| Refuse commits until the level has risen | Five minutes with no ingest, after a disaster. |
+| **A restore raises the level at once, unless another server is serving** | Chosen. Every node was stopped for it, so there is no roll to wait for. `--feature-level 3` keeps the way back. |
+
+A server whose notes name a table of a store that has no era knows that the store went back, since it made those notes in an era.
+
+**Left.** If the first server to start has lost its `--dir` too, that restore needs `tidemark restored`. A cluster that is held at level 3 uses instants again.
 
 **Tests.** `ErasTest` and `SetbackTest`. Each simulated run may end with two restores of one backup (`Setbacks`), and five mutations remove the rules.

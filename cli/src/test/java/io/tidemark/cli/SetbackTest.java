@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store goes back to a state that it had before, by a restore or by a loss. */
 @Tag("slow")
@@ -69,6 +71,61 @@ class SetbackTest {
             site.shell.fails(5, "scan t --at " + lost, "was restored");
             site.shell.ok("clean t --retain 0s");
             assertThat(site.ids("scan t")).containsExactlyInAnyOrder(3L, 4L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredBackupOfTheLastReleaseSkipsAtOnce(boolean diskIsLost) throws IOException {
+        long held = upgradeAndGoBack();
+        if (diskIsLost) {
+            deleteObjects(folder.resolve("node"));
+            new Shell(folder, Map.of()).ok("restored " + store);
+        }
+        try (Site site = start()) {
+            site.write("t", 3);
+
+            site.shell.fails(5, "scan t --at " + held, "was restored");
+            assertThat(site.ids("scan t")).containsExactlyInAnyOrder(1L, 3L);
+        }
+    }
+
+    @Test
+    void aRestoreRaisesNoLevelBesideAServerThatHoldsItDown() throws IOException {
+        upgradeAndGoBack();
+        new Shell(folder, Map.of()).ok("restored " + store);
+        try (Site held = new Site(folder, store, "--feature-level=3");
+                Node _ = bareNode("127.0.0.1:0")) {
+            held.write("t", 3);
+
+            assertThat(latest(held)).isLessThan(100);
+            assertThat(store.resolve("catalog/@level/4")).doesNotExist();
+        }
+    }
+
+    /** Moves to a new store, with the old one's notes still on the server's disk. Returns an instant that is lost. */
+    private long upgradeAndGoBack() throws IOException {
+        store = folder.resolve("older");
+        try (Site site = new Site(folder, store, "--feature-level=3")) {
+            site.shell.ok("table create t id:long --key id");
+            site.write("t", 1);
+        }
+        deleteObjects(store.resolve("layout/eras"));
+        deleteObjects(store.resolve("layout/canaries"));
+        sync(store, folder.resolve("older-backup"), "");
+        long held;
+        try (Site site = start()) {
+            site.write("t", 2);
+            held = latest(site);
+        }
+        assertThat(held).as("an instant after an upgrade").isLessThan(100);
+        sync(folder.resolve("older-backup"), store, "");
+        return held;
+    }
+
+    private static void deleteObjects(Path place) throws IOException {
+        for (Path object : Site.objects(place, "")) {
+            Files.delete(object);
         }
     }
 

@@ -209,8 +209,12 @@ public final class Node implements AutoCloseable {
             Roster roster = options.levels.roster(scheduler, nodeHeader);
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
-            Eras eras = new Eras(cluster, scheduler);
-            Era era = storeWait.retrying(eras::join, eras::join);
+            Supplier<Era> joining = () -> new Eras(cluster, scheduler)
+                    .join(() -> options.dir != null && FolderSlotNotes.knowATableOf(cluster, options.dir));
+            Era era = storeWait.retrying(joining, joining);
+            if (era.firstInstant() > 0) {
+                storeWait.until(heartbeats::allowSkips);
+            }
             SlotNotes notes = options.dir == null ? SlotNotes.NONE : new FolderSlotNotes(options.dir, era, scheduler);
             Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
             stops.push(server::close);

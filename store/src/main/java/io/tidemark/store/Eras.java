@@ -7,6 +7,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,15 +46,23 @@ public final class Eras {
 
     /** For a server that starts. It begins an era if the store was restored or copied since the last one started. */
     public Era join() {
-        return settle(false);
+        return join(() -> false);
+    }
+
+    /**
+     * As {@link #join()}. A backup of release 0.4.0 has no era, so only a server that remembers one can tell its restore from
+     * an upgrade.
+     */
+    public Era join(BooleanSupplier remembersAnEra) {
+        return settle(false, remembersAnEra);
     }
 
     /** For a store that went back in a way that it does not show, such as by a snapshot of its disk. */
     public Era begin() {
-        return settle(true);
+        return settle(true, () -> true);
     }
 
-    private Era settle(boolean declared) {
+    private Era settle(boolean declared, BooleanSupplier remembersAnEra) {
         List<ObjectInfo> listed = records.list();
         Optional<Entry> last = newestOf(listed);
         if (!declared && last.filter(this::isUntouched).isPresent()) {
@@ -65,13 +74,13 @@ public final class Eras {
                 return last.get().era();
             }
         }
-        long firstInstant = listed.isEmpty() && !declared
+        long firstInstant = listed.isEmpty() && !remembersAnEra.getAsBoolean()
                 ? 0
                 : instantAbove(last.map(entry -> entry.era().firstInstant()).orElse(0L));
         Era begun = new Era(scheduler.uniqueName(), firstInstant);
         Era settled = append(listed, begun);
         if (!settled.equals(begun)) {
-            return declared ? settle(true) : settled;
+            return declared ? begin() : settled;
         }
         if (firstInstant > 0) {
             LOG.info("The store was restored or copied. Its tables go on from instant {}", firstInstant);

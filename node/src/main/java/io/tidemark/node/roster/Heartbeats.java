@@ -8,6 +8,7 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.change.Fenced;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,6 +53,23 @@ public final class Heartbeats implements AutoCloseable {
         });
         if (others.isEmpty()) {
             storeLevel.beginIfNew(roster.ownLevel());
+        }
+        roster.startAt(storeLevel.read());
+    }
+
+    /**
+     * For a store that was restored. Its tables must skip the lost instants before their next commit, so the level that can say so
+     * does not wait for its delay. A server that is serving already has either done this or is older, and then the level waits.
+     */
+    public void allowSkips() {
+        int level = Math.min(roster.ownLevel(), Fenced.SKIP_LEVEL);
+        if (storeLevel.read() < level) {
+            List<String> others = directory.urls();
+            if (!scheduler
+                    .map(others, Math.max(1, others.size()), url -> transport.healthy(url, INTERVAL))
+                    .contains(true)) {
+                storeLevel.raise(level);
+            }
         }
         roster.startAt(storeLevel.read());
     }
