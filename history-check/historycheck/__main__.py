@@ -41,11 +41,11 @@ def main() -> int:
         case "victim":
             victim(options.url, options.node)
         case "failover":
-            return 0 if failover(options.dir.absolute(), options) else 1
+            return 0 if failover(options.dir.resolve(), options) else 1
         case "run":
             if options.separate:
                 unshare()
-            folder = (options.dir or Path(tempfile.mkdtemp(prefix="tidemark-history-"))).absolute()
+            folder = (options.dir or Path(tempfile.mkdtemp(prefix="tidemark-history-"))).resolve()
             print(
                 f"Seed {options.seed}, {options.store} store, {options.seconds:g} s of faults, in {folder}", flush=True
             )
