@@ -95,17 +95,17 @@ is_built() {
 # side_by_side AT_ONCE NAME COMMAND [NAME COMMAND]...: runs them all, each with its output in target/logs/NAME.log.
 # It prints a line as each one ends, then the errors of those that failed, and fails if any did.
 side_by_side() {
-  local at_once=$1 logs=$root/target/logs names=() name pids=() failed=0
+  local at_once=$1 logs=$root/target/logs names=() name failed=0
   shift
   mkdir -p "$logs"
   while (($# > 0)); do
     while (($(jobs -pr | wc -l) >= at_once)); do sleep 0.2; done
     rm -f "$logs/$1.passed"
     run_stage "$logs/$1" "$2" &
-    pids+=($!) names+=("$1")
+    names+=("$1")
     shift 2
   done
-  wait "${pids[@]}" || true
+  wait
   for name in "${names[@]}"; do
     [[ ! -e $logs/$name.passed ]] || continue
     failed=1
