@@ -51,6 +51,8 @@ The runbook's way round, `--level-delay-seconds 0`, had never been run: a node r
 | Refuse commits until the level has risen | Five minutes with no ingest, after a disaster. |
 | **A restore raises the level at once, unless another server is serving** | Chosen. Every node was stopped for it, so there is no roll to wait for. `--feature-level 3` keeps the way back. |
 
+The record that raises the level takes the instant after the backup's, which a log that was cut back may have given to a commit. So the fence names the backup's last instant, and that record lies in the gap.
+
 A server whose notes name a table of a store that has no era knows that the store went back, since it made those notes in an era.
 
 **Left.** If the first server to start has lost its `--dir` too, that restore needs `tidemark restored`. A cluster that is held at level 3 uses instants again.

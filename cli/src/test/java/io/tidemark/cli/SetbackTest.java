@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.core.SystemScheduler;
 import io.tidemark.node.Node;
 import io.tidemark.node.NodeOptions;
+import io.tidemark.store.FolderStore;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -85,7 +89,8 @@ class SetbackTest {
         try (Site site = start()) {
             site.write("t", 3);
 
-            site.shell.fails(5, "scan t --at " + held, "was restored");
+            site.shell.fails(5, "scan t --at " + held, "was restored from a backup to instant " + kept + ",");
+            site.shell.fails(5, "scan t --at " + (kept + 1), "was restored");
             assertThat(site.ids("scan t")).containsExactlyInAnyOrder(1L, 3L);
         }
     }
@@ -106,9 +111,19 @@ class SetbackTest {
     /** Moves to a new store, with the old one's notes still on the server's disk. Returns an instant that is lost. */
     private long upgradeAndGoBack() throws IOException {
         store = folder.resolve("older");
+        String id;
         try (Site site = new Site(folder, store, "--feature-level=3")) {
             site.shell.ok("table create t id:long --key id");
             site.write("t", 1);
+            id = site.client.table("t").info().id();
+        }
+        try (FolderStore objects = new FolderStore(store);
+                SystemScheduler scheduler = new SystemScheduler()) {
+
+            kept = new Timeline(new TableLog(objects, id), scheduler)
+                    .fresh()
+                    .state()
+                    .instant();
         }
         deleteObjects(store.resolve("layout/eras"));
         deleteObjects(store.resolve("layout/canaries"));

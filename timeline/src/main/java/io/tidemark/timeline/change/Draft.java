@@ -72,10 +72,18 @@ public final class Draft {
     }
 
     void note(Event.Kind kind, String detail, int fileCount, long rows) {
+        note(kind, detail, fileCount, rows, 0);
+    }
+
+    void noteRestore(String url, long backupInstant) {
+        history = history.headMap(backupInstant, true);
+        note(Event.Kind.RESTORE, url, 0, 0, backupInstant);
+    }
+
+    private void note(Event.Kind kind, String detail, int fileCount, long rows, long backupInstant) {
         long time = history.isEmpty()
                 ? timeMillis
                 : Math.max(timeMillis, history.lastEntry().getValue().timeMillis());
-        long backupInstant = kind == Event.Kind.RESTORE ? before.instant() : 0;
         history = history.plus(
                 instant,
                 new Event(instant, time, kind, detail, fileCount, rows, time - timeMillis, caller, backupInstant));

@@ -10,12 +10,16 @@ import io.tidemark.timeline.state.TableState;
  *
  * @param url empty to say that it has left
  * @param skipTo after a restore, this record's instant. A lost history may have given out those that it passes over.
+ * @param skipFrom the backup's last instant. The record that raises the level for the skip lies in the gap too.
  */
-public record Fenced(String url, @Since(Fenced.SKIP_LEVEL) long skipTo) implements Change {
+public record Fenced(
+        String url,
+        @Since(Fenced.SKIP_LEVEL) long skipFrom,
+        @Since(Fenced.SKIP_LEVEL) long skipTo) implements Change {
     public static final int SKIP_LEVEL = 4;
 
     public Fenced(String url) {
-        this(url, 0);
+        this(url, 0, 0);
     }
 
     @Override
@@ -35,7 +39,7 @@ public record Fenced(String url, @Since(Fenced.SKIP_LEVEL) long skipTo) implemen
                 .map(Pin::id)
                 .toList());
         if (skips) {
-            draft.note(Event.Kind.RESTORE, url);
+            draft.noteRestore(url, skipFrom);
         } else if (!url.isEmpty()) {
             draft.note(Event.Kind.FENCE, url);
         }

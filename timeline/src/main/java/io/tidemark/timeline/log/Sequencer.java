@@ -109,7 +109,8 @@ public final class Sequencer implements AutoCloseable {
             // A table that has rested since an upgrade is still at its old level.
             sequencer.submit(new LevelRaised(Fenced.SKIP_LEVEL), Duration.ZERO);
         }
-        CompletableFuture<Outcome> fence = sequencer.submit(new Fenced(url, skips ? firstInstant : 0), Duration.ZERO);
+        CompletableFuture<Outcome> fence = sequencer.submit(
+                skips ? new Fenced(url, end.state().instant(), firstInstant) : new Fenced(url), Duration.ZERO);
         scheduler.start(sequencer::run);
         scheduler.await(fence);
         return sequencer;
