@@ -48,6 +48,7 @@ So below feature level 4 a take-in checks what 0.4.0 did, at that cost. My first
 
 - Compaction and settling shared one list of unreadable files. One broken page of a payload column made settling pass over that file, and so held the tail. A failure of a rewrite now keeps only rewrites away.
 - An export binds files by itself, and would have cut nanoseconds in silence. Its inventory now says which files are unchecked.
+- Deleting the rows of a broken page did not help, since a scan decoded the pages of dead rows to step over them. The file could never be purged, and the only way out was to give up all its rows. A scan now passes over the pages of a flat column by their headers while all their rows are dead.
 
 ## Left
 

@@ -2,6 +2,7 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.Pages;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
@@ -59,6 +60,18 @@ final class Cursor {
         }
     }
 
+    /** As {@link #skipRows}, but decodes no page of a flat column that holds only these rows, since it may be broken. */
+    void passOverRows(int rows) {
+        int inPage = count - entry;
+        if (rows > inPage && pages.chunk().leaf().maxRepetition() == 0 && pages instanceof PageStream stream) {
+            int row = stream.rowsSeen() + rows - inPage;
+            enter(stream.nextFrom(row));
+            skipRows(row - (stream.rowsSeen() - count));
+        } else {
+            skipRows(rows);
+        }
+    }
+
     @Nullable
     Object read(Conversion conversion) {
         requireEntry();
@@ -96,13 +109,13 @@ final class Cursor {
     }
 
     private boolean hasEntry() {
-        return entry < count || nextPage();
+        return entry < count || enter(pages.next());
     }
 
-    private boolean nextPage() {
+    private boolean enter(boolean hasPage) {
         entry = 0;
         value = 0;
-        count = pages.next() ? page.count() : 0;
+        count = hasPage ? page.count() : 0;
         return count > 0;
     }
 

@@ -15,6 +15,7 @@ public final class RowScan implements Iterator<Object[]> {
     private int position;
     private Cursor[] cursors = {};
     private int rowsLeftInGroup;
+    private int rowsToPassOver;
 
     public RowScan(OpenFile file, Projection projection, Allowance memory, IntPredicate unwanted) {
         this.unwanted = unwanted;
@@ -38,8 +39,15 @@ public final class RowScan implements Iterator<Object[]> {
             cursors = group.columns().stream().map(Cursor::new).toArray(Cursor[]::new);
             rowsLeftInGroup = group.rows();
         }
-        Object[] row = unwanted.test(position++) ? skipRow() : projection.readRow(cursors);
+        Object[] row = NO_VALUES;
+        if (unwanted.test(position++)) {
+            rowsToPassOver++;
+        } else {
+            passOverUnwanted();
+            row = projection.readRow(cursors);
+        }
         if (--rowsLeftInGroup == 0) {
+            passOverUnwanted();
             for (Cursor cursor : cursors) {
                 cursor.requireEnd();
             }
@@ -47,10 +55,12 @@ public final class RowScan implements Iterator<Object[]> {
         return row;
     }
 
-    private Object[] skipRow() {
-        for (Cursor cursor : cursors) {
-            cursor.skipRows(1);
+    private void passOverUnwanted() {
+        if (rowsToPassOver > 0) {
+            for (Cursor cursor : cursors) {
+                cursor.passOverRows(rowsToPassOver);
+            }
+            rowsToPassOver = 0;
         }
-        return NO_VALUES;
     }
 }
