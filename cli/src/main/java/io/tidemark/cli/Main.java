@@ -68,6 +68,8 @@ public final class Main implements Terminal.Owner {
     }
 
     public static void main(String[] arguments) {
+        // Iceberg's library tells of every scan, as in an export.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.iceberg", "warn");
         Terminal terminal = Terminal.system();
         System.exit(ArgumentBytes.whyGarbled(arguments)
                 .map(reason -> new Failures(terminal, arguments).report(ErrorCode.INVALID, reason))
