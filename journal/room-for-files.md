@@ -26,6 +26,19 @@ One run tried the estimate at its edge, on two servers of 400 MiB with paths of 
 I had meant to check only the commit. But the listing comes first and can fill the heap by itself, so it stops at twice the limit, and long listings take turns. An Iceberg source is checked while its manifests are read.
 A repeat of a request that has committed must keep its instant although its own files now count, so the ledger is asked first. Servers tell each other their heaps in the header that they already send.
 
-**Left.** The estimate ignores the length of paths. Tables that rest are not counted, nor are take-ins that run through other servers at the same moment. Commits of parts are never refused, since compaction removes their files.
+**Files that weigh more.** The estimate first counted files alone, and two ordinary tables then ended a server of 200 MiB, whose limit is 51,200 files. Each row is one run.
+
+| Import | Before | Now |
+| --- | --- | --- |
+| 50,000 files, paths of about 310 characters | The server ended | 413 |
+| 25,000 of those; 10,000 of about 900; 3,400 of about 2,900 | Not run | Taken |
+| 10,000 files of 200 columns, each with other columns all null | The server ended | Taken |
+| 50,000 files on each of two servers at once | Taken | Not run |
+| 45,000 files twice on each of two servers at once | Not run | Two taken, two told to repeat |
+
+Each 200 characters of a path beyond 128 now count as one more file. Open tables are weighed by 16 of their paths, since a sum in the table's state would have changed its stored form.
+The wide files needed no estimate. A take-in shares equal outlines, but an outline has the set of columns with values, so sparse files shared nothing and each kept all its fields. Fields are now shared by themselves, and that set is a bitmap.
+
+**Left.** Following ignores the length of paths. Tables that rest are not counted, nor are take-ins that run through other servers at the same moment. Commits of parts are never refused, since compaction removes their files.
 
 **Tests.** `FileRoomTest` and `RosterTest`.

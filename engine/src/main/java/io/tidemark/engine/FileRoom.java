@@ -7,11 +7,14 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * How many more files the servers can take in. Each server holds the list of files of every open table, and a take-in is
@@ -28,6 +31,13 @@ public final class FileRoom {
     /** Hadoop puts a checksum file beside each data file. */
     private static final int LISTED_FOR_A_FILE = 2;
 
+    /** The figures above allow for a path of this length. */
+    private static final int USUAL_PATH_LENGTH = 128;
+    /** A take-in holds many copies of each path. */
+    private static final double CHARACTERS_AS_HEAVY_AS_A_FILE = 200;
+
+    private static final int SAMPLES_OF_A_TABLE = 16;
+
     private final LongSupplier smallestHeapBytes;
     private final Supplier<List<TableState>> openTables;
     private final AtomicLong filesOnTheirWay = new AtomicLong();
@@ -41,16 +51,43 @@ public final class FileRoom {
     /** The most that one request may add. A quarter of the heap is left for all else, since caches give way. */
     public long mostFiles() {
         long held = openTables.get().stream()
-                .mapToLong(table -> table.files().stored().files()
+                .mapToLong(table -> weightOf(table.files())
                         * (table.following() == null ? BYTES_OF_A_FILE : BYTES_OF_A_FOLLOWED_FILE))
                 .sum();
         return Math.max(0, smallestHeapBytes.getAsLong() / 4 * 3 - held) / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
     }
 
-    /** Throws {@code too_large} unless that many more files fit. */
-    public void require(long files) {
-        if (files > mostFiles()) {
-            throw refuse("take " + files + " more files");
+    /** How many files with a usual path take as much heap as this one. */
+    public static double weightOf(String location) {
+        return 1 + Math.max(0, location.length() - USUAL_PATH_LENGTH) / CHARACTERS_AS_HEAVY_AS_A_FILE;
+    }
+
+    public static long weightOf(List<String> locations) {
+        return Math.round(locations.stream().mapToDouble(FileRoom::weightOf).sum());
+    }
+
+    /** Every commit of files asks, so a sample must do. */
+    private static long weightOf(FileSet files) {
+        int count = files.stored().files();
+        if (count < FEW_FILES) {
+            return count;
+        }
+        return Math.round(count
+                * LongStream.range(0, SAMPLES_OF_A_TABLE)
+                        .mapToObj(i -> files.between(i * files.nextId() / SAMPLES_OF_A_TABLE, files.nextId())
+                                .findFirst())
+                        .flatMap(Optional::stream)
+                        .mapToDouble(file -> weightOf(file.source().location()))
+                        .average()
+                        .orElse(1));
+    }
+
+    /** Throws {@code too_large} unless these files fit. */
+    public void require(List<String> locations) {
+        long weight = weightOf(locations);
+        if (weight > mostFiles()) {
+            throw refuse("take " + locations.size() + " more files"
+                    + (weight > locations.size() ? ", which count as " + weight + " for their long paths" : ""));
         }
     }
 
@@ -80,13 +117,17 @@ public final class FileRoom {
                     return store.list(folder, limit);
                 }
                 List<ObjectInfo> first = store.list(folder, FEW_FILES);
-                return first.size() < FEW_FILES ? first : longListings.during(scheduler, 1, () -> whole(store, folder));
+                return first.size() < FEW_FILES
+                        ? first
+                        : longListings.during(scheduler, 1, () -> whole(store, folder, first));
             }
         };
     }
 
-    private List<ObjectInfo> whole(ObjectStore store, String folder) {
-        int most = Math.clamp(LISTED_FOR_A_FILE * mostFiles(), FEW_FILES, Integer.MAX_VALUE - 1);
+    private List<ObjectInfo> whole(ObjectStore store, String folder, List<ObjectInfo> first) {
+        long weight = weightOf(first.stream().map(ObjectInfo::location).toList());
+        int most =
+                Math.clamp(LISTED_FOR_A_FILE * mostFiles() * first.size() / weight, FEW_FILES, Integer.MAX_VALUE - 1);
         List<ObjectInfo> listed = store.list(folder, most + 1);
         if (listed.size() > most) {
             throw refuse("take " + folder + ", which has over " + most + " files");

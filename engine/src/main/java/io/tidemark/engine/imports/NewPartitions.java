@@ -2,6 +2,7 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
@@ -93,7 +94,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */
     public Taken commit(TableState table, Commit commit, ToLongFunction<ReportedCommit> execute) {
-        return server.fileRoom().during(commit.files().size(), () -> {
+        return server.fileRoom().during(FileRoom.weightOf(commit.files()), () -> {
             Checked checked = check(table, commit);
             ReportedCommit.Report report =
                     ReportedCommit.Report.of(execute.applyAsLong(new ReportedCommit(checked.commit)));
@@ -172,7 +173,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             boolean inDoubt = isFirstWrite(table, earlier.getAsLong()) && DistinctKeys.areInDoubt(table);
             return new Checked(commit, inDoubt ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED);
         }
-        server.fileRoom().require(commit.files().size());
+        server.fileRoom().require(commit.files());
         List<String> files = commit.files().stream().map(policy::check).toList();
         List<String> named = commit.files().stream().map(policy::asNamed).toList();
         if (table.ledger()
@@ -184,7 +185,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         if (commit.imports() || first) {
             new LoggedFiles(context, policy).requireLive(files);
         }
-        InputRules rules = commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForPrograms(table);
+        InputRules rules =
+                commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
         List<Found> found = context.scheduler().map(named, parallelism, file -> find(table.schema(), rules, file));
         TimeUnits times = times(table);

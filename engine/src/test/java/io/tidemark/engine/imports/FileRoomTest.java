@@ -35,6 +35,7 @@ class FileRoomTest {
     private static final String LAKE = "s3://lake/";
     private static final Schema SCHEMA = Schemas.create(List.of(new ColumnDefinition("id", "long", false)), List.of());
 
+    private volatile long heapBytes = 48 << 10;
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
     private final ImportPolicy policy = new ImportPolicy(List.of(URI.create(LAKE)), List.of());
@@ -48,7 +49,7 @@ class FileRoomTest {
     private final Server server = new Server(node, "server", policy, new Membership() {
         @Override
         public long smallestServerHeapBytes() {
-            return 48 << 10;
+            return heapBytes;
         }
     });
     private final NewPartitions partitions = new NewPartitions(node, server, policy);
@@ -77,6 +78,29 @@ class FileRoomTest {
     }
 
     @Test
+    void longPathsTakeMoreRoom() {
+        String folder = LAKE + "x".repeat(900) + "/";
+        assertThatThrownBy(() -> commit("a", folder, 3))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE)
+                .hasMessageContainingAll("3 more files", "count as 15", "the limit is 12 files");
+        commit("a", folder, 2);
+
+        IntStream.range(0, 3000).forEach(i -> store.put(folder + i + ".parquet", new byte[1]));
+        FileRoom room = new FileRoom(() -> 12 << 20, List::of);
+        assertThat(room.mostFiles()).isGreaterThan(3000);
+        assertThatThrownBy(() -> room.listing(store, scheduler).list(folder, Integer.MAX_VALUE))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void aTableOfLongPathsLeavesLessRoom() {
+        heapBytes = 64 << 20;
+        long before = server.fileRoom().mostFiles();
+        commit("a", LAKE + "x".repeat(900) + "/", 1000);
+        assertThat(before - server.fileRoom().mostFiles()).isBetween(1600L, 1700L);
+    }
+
+    @Test
     void aHugeFolderIsNotListedWhole() {
         IntStream.range(0, 3000).forEach(i -> store.put(LAKE + "huge/" + i + ".parquet", new byte[1]));
         assertThatThrownBy(() -> partitions.filesAt(LAKE + "huge/"))
@@ -95,9 +119,12 @@ class FileRoomTest {
     }
 
     private long commit(String table, int count) {
-        List<String> files = IntStream.range(0, count)
-                .mapToObj(i -> LAKE + table + "/" + i + ".parquet")
-                .toList();
+        return commit(table, LAKE + table + "/", count);
+    }
+
+    private long commit(String table, String folder, int count) {
+        List<String> files =
+                IntStream.range(0, count).mapToObj(i -> folder + i + ".parquet").toList();
         for (String file : files) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             ParquetWriter writer = new ParquetWriter(SCHEMA.columns(), bytes);

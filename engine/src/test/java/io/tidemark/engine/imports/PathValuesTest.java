@@ -7,10 +7,10 @@ import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +64,7 @@ class PathValuesTest {
     })
     void aValueOfFastparquetThatLooksLikeFurtherFoldersIsRefused(String folders, @Nullable String meant) {
         FileOutline file = new FileOutline(
-                List.of(), "fastparquet-python version 2025", Map.of(), Set.of(), List.of(), List.of("v", "k"));
+                List.of(), "fastparquet-python version 2025", Map.of(), new BitSet(), List.of(), List.of("v", "k"));
         Supplier<Collection<String>> values = () -> constants("s3://lake/" + folders + "/a.parquet", file, "string");
         if (meant == null) {
             assertThatThrownBy(values::get).hasMessageContainingAll("fastparquet", "'/'");
@@ -74,7 +74,8 @@ class PathValuesTest {
     }
 
     private static Collection<String> constants(String location, String writer, String type) {
-        return constants(location, new FileOutline(List.of(), writer, Map.of(), Set.of(), List.of(), List.of()), type);
+        return constants(
+                location, new FileOutline(List.of(), writer, Map.of(), new BitSet(), List.of(), List.of()), type);
     }
 
     private static Collection<String> constants(String location, FileOutline file, String type) {

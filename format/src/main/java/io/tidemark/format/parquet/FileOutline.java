@@ -2,6 +2,7 @@ package io.tidemark.format.parquet;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -9,6 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
@@ -21,7 +24,7 @@ import org.apache.parquet.format.SchemaElement;
  *
  * @param writer the program that wrote it, or empty
  * @param durationUnits by field, what the numbers of a duration count. A column of only nulls has none.
- * @param filled in lower case, the columns that may hold a value
+ * @param filled the positions of the fields that may hold a value
  * @param untyped the fields whose type no table has, so that it could keep only their bytes
  * @param partitionedBy the columns that its writer says it put into folders
  */
@@ -29,7 +32,7 @@ public record FileOutline(
         List<FileField> fields,
         String writer,
         Map<String, String> durationUnits,
-        Set<String> filled,
+        BitSet filled,
         List<String> untyped,
         List<String> partitionedBy) {
     static FileOutline of(List<FileField> fields, FileMetaData metadata) {
@@ -39,6 +42,10 @@ public record FileOutline(
                 .filter(chunk -> chunk != null && chunk.getPath_in_schemaSize() > 0 && mayHoldValue(chunk))
                 .map(chunk -> chunk.getPath_in_schema().get(0).toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
+        BitSet positions = new BitSet();
+        IntStream.range(0, fields.size())
+                .filter(i -> filled.contains(lowerName(fields.get(i))))
+                .forEach(positions::set);
         Map<String, String> units = new TreeMap<>(ArrowDurations.unitsOf(metadata));
         String writer = Objects.requireNonNullElse(metadata.getCreated_by(), "");
         // fastparquet writes no times of day, and gives their type to durations.
@@ -46,12 +53,12 @@ public record FileOutline(
             units.putAll(TimesOfDay.unitsOf(fields));
             PandasNote.coarseDurations(metadata).forEach(units::replace);
         }
-        units.keySet().removeIf(field -> !liesIn(filled, field));
+        units.keySet().removeIf(field -> !liesIn(filled.stream(), field));
         return new FileOutline(
                 fields,
                 writer,
                 units,
-                filled,
+                positions,
                 metadata.getSchema().stream()
                         .filter(FileOutline::hasNoTableType)
                         .map(SchemaElement::getName)
@@ -66,11 +73,23 @@ public record FileOutline(
 
     /** @param field as {@link #durationUnits} names it */
     public boolean mayHoldValuesOf(String field) {
-        return liesIn(filled, field);
+        return liesIn(filledFields().map(FileOutline::lowerName), field);
     }
 
-    private static boolean liesIn(Set<String> columns, String field) {
-        return columns.stream().anyMatch(column -> field.equals(column) || field.startsWith(column + "."));
+    public Stream<FileField> filledFields() {
+        return filled.stream().mapToObj(fields::get);
+    }
+
+    FileOutline withFields(List<FileField> same) {
+        return new FileOutline(same, writer, durationUnits, filled, untyped, partitionedBy);
+    }
+
+    private static String lowerName(FileField field) {
+        return field.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static boolean liesIn(Stream<String> columns, String field) {
+        return columns.anyMatch(column -> field.equals(column) || field.startsWith(column + "."));
     }
 
     public boolean holds(String column) {

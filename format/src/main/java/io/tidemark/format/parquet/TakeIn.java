@@ -1,11 +1,13 @@
 package io.tidemark.format.parquet;
 
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,8 @@ public final class TakeIn extends ForwardingStore {
     private final Map<Version, byte[]> wholeFiles = new ConcurrentHashMap<>();
     private final Map<String, Survey> surveys = new ConcurrentHashMap<>();
     private final Map<FileOutline, FileOutline> outlines = new ConcurrentHashMap<>();
+    private final Map<List<FileField>, List<FileField>> fieldLists = new ConcurrentHashMap<>();
+    private final Map<FileField, FileField> fields = new ConcurrentHashMap<>();
     private long pageBytesLeft;
     private long footerBytesLeft = CACHED_FOOTER_BYTES;
 
@@ -106,9 +110,19 @@ public final class TakeIn extends ForwardingStore {
         surveys.put(survey.source().location(), survey);
     }
 
-    /** Most files have the same outline, and one of a wide table is too large to keep for each. */
+    /** Most files have the same outline, and one of a wide table is too large to keep for each. Others share what they can. */
     FileOutline shared(FileOutline outline) {
-        return outlines.computeIfAbsent(outline, same -> same);
+        FileOutline known = outlines.get(outline);
+        if (known != null) {
+            return known;
+        }
+        List<FileField> list =
+                outline.fields().stream().map(field -> sharedIn(fields, field)).toList();
+        return sharedIn(outlines, outline.withFields(sharedIn(fieldLists, list)));
+    }
+
+    private static <T> T sharedIn(Map<T, T> known, T value) {
+        return known.computeIfAbsent(value, same -> same);
     }
 
     @Override

@@ -4,19 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ReadCache;
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
@@ -67,6 +72,21 @@ class TakeInTest {
 
         assertThat(counted.count(RequestKind.READ).requests()).isEqualTo(count);
         assertThat(counted.count(RequestKind.READ).bytes()).isBetween(3L << 20, (4L << 20) + count * (32 << 10));
+    }
+
+    @Test
+    void filesThatFillOtherColumnsKeepNoFieldsOfTheirOwn() throws IOException {
+        ParquetFiles files = takingIn(TakeIn.FEATURE_LEVEL);
+        fixture.writeForeign(folder.resolve("a"), FIELDS, options -> options, 1, (row, i) -> row.append("id", 1L));
+        fixture.writeForeign(folder.resolve("b"), FIELDS, options -> options, 1, (row, i) -> row.append("text", "x"));
+        fixture.writeForeign(folder.resolve("c"), "optional int64 id;", options -> options, 1, (row, i) -> {});
+        FileOutline first = files.outlineOf("a");
+        FileOutline second = files.outlineOf("b");
+
+        assertThat(first.filledFields().map(FileField::name)).containsExactly("id");
+        assertThat(second.filledFields().map(FileField::name)).containsExactly("text");
+        assertThat(second.fields()).isSameAs(first.fields());
+        assertThat(files.outlineOf("c").fields().get(0)).isSameAs(first.fields().get(0));
     }
 
     @Test
@@ -135,6 +155,40 @@ class TakeInTest {
             ParquetSource source = takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA);
             assertThat(misread.among(Stream.of(source), SCHEMA)).hasSize(year == 9999 ? 1 : 0);
         }
+    }
+
+    @Test
+    void aBrokenPageStopsNoScanOnceItsRowsAreDead() throws IOException {
+        fixture.writeForeign(
+                folder.resolve(NAME),
+                FIELDS,
+                options -> options.withDictionaryEncoding(false)
+                        .withPageRowCountLimit(100)
+                        .withMinRowCountForPageSizeCheck(1),
+                ROWS_OF_A_LARGE_FILE,
+                (row, i) -> row.append("id", (long) i).append("text", "<" + i + ">" + "x".repeat(ROW_BYTES)));
+        byte[] bytes = fixture.store.get(NAME).clone();
+        String searchable = new String(bytes, StandardCharsets.ISO_8859_1);
+        List.of("<50>", "<550>", "<1050>").forEach(text -> bytes[searchable.indexOf(text)] ^= 1);
+        fixture.store.put(NAME, bytes);
+        ParquetReader reader = fixture.files.open(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+        IntPredicate dead = row -> row < 100 || row % 7 == 0 || (row >= 480 && row < 630) || row >= 1000;
+
+        List<String> live = new ArrayList<>();
+        reader.rowsSkipping(SCHEMA.columns(), dead).forEachRemaining(row -> {
+            if (row.length > 0) {
+                live.add(row[0] + ((String) row[1]).replace("x", ""));
+            }
+        });
+
+        assertThat(live)
+                .isEqualTo(IntStream.range(0, ROWS_OF_A_LARGE_FILE)
+                        .filter(dead.negate())
+                        .mapToObj(i -> i + "<" + i + ">")
+                        .toList());
+        assertThatThrownBy(() -> reader.rowsSkipping(SCHEMA.columns(), dead.and(row -> row != 599))
+                        .forEachRemaining(row -> {}))
+                .hasMessageContainingAll(NAME, "checksum");
     }
 
     @Test

@@ -22,12 +22,12 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -114,19 +114,16 @@ final class FolderSource {
     private static List<Column> storedColumns(List<Found> files) {
         // Equal outlines are one object, and a wide table would list its fields again for each file.
         Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<FileField> fields = new ArrayList<>();
-        List<FileField> filled = new ArrayList<>();
+        Set<FileField> fields = new LinkedHashSet<>();
+        Set<FileField> filled = new LinkedHashSet<>();
         for (Found file : files) {
             if (seen.add(file.outline)) {
                 fields.addAll(file.outline.fieldsForNewTable(file.location));
-                file.outline.fields().stream()
-                        .filter(field ->
-                                file.outline.mayHoldValuesOf(field.name().toLowerCase(Locale.ROOT)))
-                        .forEach(filled::add);
+                file.outline.filledFields().forEach(filled::add);
             }
         }
-        List<Column> ofValues = CommonColumns.of(filled);
-        return CommonColumns.of(fields).stream()
+        List<Column> ofValues = CommonColumns.of(List.copyOf(filled));
+        return CommonColumns.of(List.copyOf(fields)).stream()
                 .map(column -> withZoneOf(ofValues, column))
                 .toList();
     }

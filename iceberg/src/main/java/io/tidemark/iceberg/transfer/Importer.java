@@ -90,13 +90,15 @@ public final class Importer {
                 throw ErrorCode.INVALID.error("Cannot import an Iceberg table with upsert: its rows have no order");
             }
             ForeignTable foreign = read(request, () -> new IcebergSource(context, policy).read(request.source(), room));
-            room.require(foreign.files().size());
-            return room.during(foreign.files().size(), () -> create(request, vacancy, foreign));
+            List<String> files =
+                    foreign.files().stream().map(ForeignTable.File::location).toList();
+            room.require(files);
+            return room.during(FileRoom.weightOf(files), () -> create(request, vacancy, foreign));
         }
         List<String> files = new NewPartitions(context, server, policy).filesAt(request.source());
-        room.require(files.size());
+        room.require(files);
         return room.during(
-                files.size(),
+                FileRoom.weightOf(files),
                 () -> create(
                         request,
                         vacancy,

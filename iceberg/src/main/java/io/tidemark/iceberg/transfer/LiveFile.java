@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
@@ -47,15 +47,16 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
         return of(metadata, io, parquet, scheduler, _ -> {});
     }
 
-    /** @param requireRoom is told now and then how many files have been found, and may stop the search by throwing */
+    /** @param requireRoom is told now and then which files have been found, and may stop the search by throwing */
     static List<LiveFile> of(
             TableMetadata metadata,
             StoreFileIO io,
             ParquetFiles parquet,
             Scheduler scheduler,
-            LongConsumer requireRoom) {
+            Consumer<List<String>> requireRoom) {
         requireScanIsWhole(metadata, io);
         List<FileScanTask> tasks = new ArrayList<>();
+        List<String> locations = new ArrayList<>();
         TableScan scan = new BaseTable(new StaticTableOperations(metadata, io, null), "source").newScan();
         List<String> inPartitions = metadata.specs().stream()
                 .flatMap(spec -> spec.identitySourceIds().stream())
@@ -66,8 +67,9 @@ record LiveFile(org.apache.iceberg.DataFile data, RoaringBitmap deleted) {
                 (inPartitions.isEmpty() ? scan : scan.includeColumnStats(inPartitions)).planFiles()) {
             for (FileScanTask task : plan) {
                 tasks.add(task);
+                locations.add(task.file().location());
                 if (tasks.size() % FILES_BETWEEN_CHECKS == 0) {
-                    requireRoom.accept(tasks.size());
+                    requireRoom.accept(locations);
                 }
             }
         } catch (IOException e) {

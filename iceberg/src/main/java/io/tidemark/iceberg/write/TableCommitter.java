@@ -134,7 +134,7 @@ public final class TableCommitter {
                     if (!files.deletes().isEmpty()) {
                         throw Append.refuseOperation(append.last());
                     }
-                    server.fileRoom().require(files.data().size());
+                    server.fileRoom().require(files.data());
                     TableSpec empty = new TableSpec(id, 0, header.schema(), List.of());
                     Append.Prepared prepared =
                             append.prepare(context, header.atLevel(server.levelOfNewTables()), empty, files, sender);
@@ -173,7 +173,7 @@ public final class TableCommitter {
         SnapshotTerms terms = append.terms(state, requirements, sender);
         try {
             ClientFiles files = append.files(context.store(), policy, state.header());
-            server.fileRoom().require(files.data().size());
+            server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
             if (append.keysUnwrittenSince(state, sender) instanceof Long readAt) {
                 commitUnlessKeysWritten(state, readAt, prepared, terms, sender.caller());
