@@ -30,7 +30,9 @@ The price is real: a scan that has such text needs `--guarded-text` to be writte
 ## Guessed types
 
 Making every guessed key a `string` would have been shortest, but then the same rows as Parquet or JSON no longer fit. Refusing `007` in every `long` would refuse the padded ids of a table whose owner declared a number. So the command tells the table which types it guessed.
-Tables that 0.4.0 made with `--from` have no such note and count as declared. `POST T/input` with `guessed` marks them.
+Tables that 0.4.0 made with `--from` have no such note, and nothing tells them from declared ones. Counting them as declared let `007` replace `7` there. Counting them as guessed on every route would stop running writers of padded ids in the middle of an upgrade.
+So the command, which made those tables and whose user reads the message, takes a `long` in the key for a guess. Programs are held to it only after `POST T/input` with `guessed`.
+`7.0` and spaces around a number still mean 7 everywhere, since data frames and spreadsheets write them so. `1e3` was never a `long`.
 
 The way out is a setting of the table and not an option of each request. That needs no change to a running writer, and no new argument on each of five routes.
 
@@ -40,8 +42,9 @@ Keeping the older values would need a read for each row, and writers never read.
 The rule is therefore about the file: it must have the columns that the table began with, and any added ones up to its last. Four of our own tests wrote a few columns out of convenience, so some users' scripts will meet this too.
 
 I first refused on every route but JSON Lines over HTTP, whose writers omit nulls, so that the refusal would come at random. Then an outside script that was written to the manual of 0.4.0 failed: it uploads Parquet without the partition's column.
-The manual promised null there, and a program cannot answer a message. So the commands, imports and CSV refuse by default, and the other uploads only once the owner has asked for it. Until then a partial row sent that way still wipes the others.
-For a table of 0.4.0 nothing says which columns were added, so only the command refuses there, and only a gap before the file's last column.
+For a while all of a program's Parquet was therefore let through, which gave up too much: that script needed only the column that the table's own files keep in their paths. Now only such columns are spared, and they still become null.
+JSON Lines over HTTP is refused only once the owner has asked for it.
+For a table of 0.4.0 nothing says which columns were added. The command, imports and CSV refuse a gap before the file's last column there, which no added column explains. A program's Parquet passes, since its writer may be running through the upgrade.
 
 ## Units
 

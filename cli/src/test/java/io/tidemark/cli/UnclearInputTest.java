@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.client.TableWriter;
@@ -13,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,9 +93,9 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "write parcels lake/some.parquet", "[status]");
         shell.fails(ExitCode.INVALID, "import parcels lake/some.parquet", "[status]");
         assertThat(upload("parcels", "text/csv", "some.csv")).contains("[postcode]");
-        assertThat(upload("parcels", PARQUET, "lake/some.parquet")).contains("\"part\"");
-        shell.ok("table input parcels --missing-columns refuse");
         assertThat(upload("parcels", PARQUET, "lake/some.parquet")).contains("[status]");
+        assertThatThrownBy(() -> commitFile("parcels", "some.parquet")).hasMessageContaining("[status]");
+        shell.ok("table input parcels --missing-columns refuse");
         assertThat(upload("parcels", "application/x-ndjson", "some.jsonl")).contains("[postcode]");
         assertThat(shell.rows("scan parcels")).containsExactly("1,SW1,sent");
 
@@ -102,6 +104,17 @@ class UnclearInputTest {
         shell.ok("table input parcels --missing-columns null");
         shell.ok("import parcels lake/some.parquet");
         assertThat(shell.rows("scan parcels")).containsExactly("1,N1,");
+    }
+
+    @Test
+    void aProgramMayLeaveOutOnlyWhatTheTableKeepsInPaths() throws Exception {
+        Path file = save("days/day=1/a", "id:long status:string", "{\"id\": 1, \"status\": \"sent\"}");
+        save("bare", "id:long", "{\"id\": 1}");
+        shell.ok("import days lake/days --key id");
+        assertThat(upload("days", PARQUET, "lake/bare.parquet")).contains("[status]");
+        assertThat(upload("days", PARQUET, file.toString())).contains("\"part\"");
+        shell.ok("table input days --missing-columns refuse");
+        assertThat(upload("days", PARQUET, file.toString())).contains("[day]");
     }
 
     @Test
@@ -143,6 +156,9 @@ class UnclearInputTest {
         shell.ok("write growing two.csv");
         shell.ok("import growing lake/two.parquet");
         assertThat(upload("growing", "text/csv", "two.csv")).contains("\"part\"");
+        assertThat(upload("growing", PARQUET, "lake/two.parquet")).contains("\"part\"");
+        save("again", "id:long status:string", "{\"id\": 2}");
+        commitFile("growing", "again.parquet");
         writer.write("third", List.<Object[]>of(new Object[] {3L, "lost"})).instantOrThrow();
         assertThat(shell.rows("scan growing")).containsExactly("1,sent,", "2,,", "3,lost,");
     }
@@ -253,6 +269,16 @@ class UnclearInputTest {
         try (InputStream bytes = Objects.requireNonNull(UnclearInputTest.class.getResourceAsStream(resource))) {
             Files.copy(bytes, site.lake.resolve(resource));
         }
+    }
+
+    private static void commitFile(String table, String file) {
+        site.client.post(
+                "/v1/tables/" + table + "/commits",
+                Map.of(
+                        "request_id",
+                        file,
+                        "files",
+                        List.of(site.lake.resolve(file).toUri().toString())));
     }
 
     private static String upload(String table, String type, String file) throws IOException, InterruptedException {

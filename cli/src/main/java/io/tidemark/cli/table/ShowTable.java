@@ -52,7 +52,7 @@ final class ShowTable extends TableBoundCommand {
         TextTable table = new TextTable(terminal::println, List.of("COLUMN", "TYPE", ""));
         for (ColumnDefinition column : info.columns()) {
             String note = info.key().contains(column.name()) ? "key" : column.required() ? "required" : "";
-            String guess = info.guessedColumns().contains(column.name()) ? " (type from a file)" : "";
+            String guess = info.guessedColumns().contains(column.name()) ? " (type not confirmed)" : "";
             table.add(List.of(column.name(), column.type(), (note + guess).strip()));
         }
         table.flush();

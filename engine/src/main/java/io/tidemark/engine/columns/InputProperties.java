@@ -16,20 +16,37 @@ import java.util.stream.Stream;
 public final class InputProperties {
     private InputProperties() {}
 
-    /** A table with no rows has none that a file could replace. */
+    /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
+        boolean replacesRows = table.schema().keyed() && table.files().live().rows() > 0;
         return new InputRules(
                 table.name(),
                 guessed(table.header()).map(Column::name).collect(Collectors.toSet()),
-                table.files().live().rows() == 0
-                        ? 0
-                        : expectedColumns(table.header()).orElse(0));
+                replacesRows ? expectedColumns(table.header()).orElse(1) : 0);
     }
 
-    /** Programs leave columns out on purpose, as JSON writers do their nulls. They may unless the owner has said otherwise. */
-    public static InputRules rulesForPrograms(TableState table) {
-        boolean strict = Boolean.parseBoolean(table.header().properties().get(InputRules.STRICT_PROPERTY));
-        return strict ? rulesOf(table) : rulesOf(table).allowingMissingColumns();
+    /**
+     * Unless the owner has said otherwise, a program's Parquet may lack the columns that the table's own files keep in their
+     * paths, and any of a table that it may have been writing since an earlier release.
+     */
+    public static InputRules rulesForParquetOfPrograms(TableState table) {
+        if (isStrict(table)) {
+            return rulesOf(table);
+        }
+        if (expectedColumns(table.header()).isEmpty()) {
+            return rulesOf(table).allowingMissingColumns();
+        }
+        List<List<Integer>> inPaths = PathColumns.of(table.header().properties());
+        return rulesOf(table).sparing(inPaths.stream().flatMap(List::stream).collect(Collectors.toSet()));
+    }
+
+    /** JSON writers leave out their nulls, so a column may be in none of a small part's rows by chance. */
+    public static InputRules rulesForJsonOfPrograms(TableState table) {
+        return isStrict(table) ? rulesOf(table) : rulesOf(table).allowingMissingColumns();
+    }
+
+    private static boolean isStrict(TableState table) {
+        return Boolean.parseBoolean(table.header().properties().get(InputRules.STRICT_PROPERTY));
     }
 
     /** Empty for a table of an earlier release, which kept no note of the columns that it began with. */
@@ -39,12 +56,12 @@ public final class InputProperties {
     }
 
     public static TableHeader forNewTable(TableHeader table) {
-        return table.schema().keyed()
-                ? table.withProperties(table.properties()
-                        .plus(
-                                InputRules.EXPECTED_PROPERTY,
-                                Integer.toString(table.schema().columns().size())))
-                : table;
+        Map<String, String> notes = Map.of(
+                InputRules.EXPECTED_PROPERTY,
+                Integer.toString(table.schema().columns().size()),
+                InputRules.GUESSED_PROPERTY,
+                table.properties().getOrDefault(InputRules.GUESSED_PROPERTY, ""));
+        return table.schema().keyed() ? table.withProperties(table.properties().plusAll(notes)) : table;
     }
 
     public static Map<String, String> expecting(TableHeader table, boolean presentColumns) {
@@ -68,6 +85,17 @@ public final class InputProperties {
                                 && !PathColumns.isDeclared(table.properties(), column.id())));
     }
 
+    /** What the command takes for guesses. Earlier releases kept no note of theirs, and a wrong one in the key replaces rows. */
+    public static List<Column> unconfirmed(TableHeader table) {
+        List<Column> guessed = guessed(table).toList();
+        boolean noted = table.properties().containsKey(InputRules.GUESSED_PROPERTY);
+        List<Column> key = table.schema().keyColumns();
+        return table.schema().columns().stream()
+                .filter(column -> guessed.contains(column)
+                        || (!noted && key.contains(column) && column.type() == Type.Primitive.LONG))
+                .toList();
+    }
+
     public static Map<String, String> guessing(Collection<Column> columns) {
         return Map.of(InputRules.GUESSED_PROPERTY, idsOf(columns.stream()));
     }
@@ -77,7 +105,7 @@ public final class InputProperties {
                 .filter(column -> declared.contains(column) || PathColumns.isDeclared(table.properties(), column.id()));
         return Map.of(
                 InputRules.GUESSED_PROPERTY,
-                idsOf(guessed(table).filter(column -> !declared.contains(column))),
+                idsOf(unconfirmed(table).stream().filter(column -> !declared.contains(column))),
                 PathColumns.DECLARED,
                 idsOf(noGuessFromPaths));
     }

@@ -22,8 +22,9 @@ import java.util.stream.IntStream;
  *
  * @param guessed the columns whose type was taken from a file. Nobody has said that 007 is 7 in them, or that a local time is UTC.
  * @param expectedColumns how many of the first columns a file must have, or 0. Later ones were added under running writers.
+ * @param spared the ids of columns that a file may lack all the same
  */
-public record InputRules(String table, Set<String> guessed, int expectedColumns) {
+public record InputRules(String table, Set<String> guessed, int expectedColumns, Set<Integer> spared) {
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     public static final String GUESSED_PROPERTY = "tidemark.guessed-columns";
@@ -37,6 +38,10 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
     private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
             + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
             + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
+
+    public InputRules(String table, Set<String> guessed, int expectedColumns) {
+        this(table, guessed, expectedColumns, Set.of());
+    }
 
     public static boolean isPadded(String text) {
         return PADDED.matcher(text).matches();
@@ -57,6 +62,10 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
         return new InputRules(table, guessed, 0);
     }
 
+    public InputRules sparing(Set<Integer> columnIds) {
+        return new InputRules(table, guessed, expectedColumns, columnIds);
+    }
+
     /** Throws {@code invalid} if the column's number would not keep what may be a part of this text. */
     public void checkSpelling(Column column, String text) {
         if (guessed.contains(column.name())
@@ -65,7 +74,7 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
             throw ErrorCode.INVALID.error("'" + Values.abbreviate(text) + "' would lose its "
                     + (isPadded(text) ? "leading " + text.charAt(0) : "last digits")
                     + ", and the type " + Types.name(column.type()) + " of '" + column.name()
-                    + "' was only guessed from a file. If it is a number, " + declaring(column)
+                    + "' may be only a guess from a file. If it is a number, " + declaring(column)
                     + ". Otherwise create the table with the column as string.");
         }
     }
@@ -84,7 +93,7 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns)
         int throughLastGiven =
                 IntStream.range(0, columns.size()).filter(given).max().orElse(0);
         List<String> missing = IntStream.range(0, Math.min(columns.size(), Math.max(expectedColumns, throughLastGiven)))
-                .filter(given.negate())
+                .filter(i -> !given.test(i) && !spared.contains(columns.get(i).id()))
                 .mapToObj(i -> columns.get(i).name())
                 .toList();
         if (!missing.isEmpty()) {

@@ -50,8 +50,11 @@ final class PartUpload implements Allowance {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
-        InputRules rules =
-                format == MediaType.CSV ? InputProperties.rulesOf(state) : InputProperties.rulesForPrograms(state);
+        InputRules rules = switch (format) {
+            case CSV -> InputProperties.rulesOf(state);
+            case PARQUET -> InputProperties.rulesForParquetOfPrograms(state);
+            case JSON, JSON_LINES -> InputProperties.rulesForJsonOfPrograms(state);
+        };
         RowInput input = new RowInput(node.scheduler(), rules, onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))

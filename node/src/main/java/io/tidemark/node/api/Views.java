@@ -54,7 +54,8 @@ record Views(Server server, boolean hasWorkers) {
                         "sequencer",
                         table.leader().url().isEmpty() ? null : table.leader().url());
         view.putPOJO(
-                "guessed_columns", names(InputProperties.guessed(table.header()).toList()));
+                "guessed_columns",
+                table.following() == null ? names(InputProperties.unconfirmed(table.header())) : List.of());
         view.put(
                 "expected_columns",
                 InputProperties.expectedColumns(table.header()).orElse(null));

@@ -806,7 +806,7 @@ components:
         bytes: {$ref: "#/components/schemas/Long", description: "The size of those files"}
         retained_bytes: {$ref: "#/components/schemas/Long", description: "The size of the data files that only older instants need"}
         unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
-        guessed_columns: {type: array, items: {type: string}, description: "Those whose types were taken from a file, and not declared since"}
+        guessed_columns: {type: array, items: {type: string}, description: "Those whose types were or may have been taken from a file, and not declared since"}
         expected_columns: {type: [integer, "null"], description: "How many of the first columns a file must have. Null if that was never set."}
         unchecked_keys: {type: boolean, description: "Whether rows may share a record key. Iceberg clients are then told of no key."}
         follows:
