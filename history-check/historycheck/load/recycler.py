@@ -15,6 +15,7 @@ def recycle(run: Run) -> None:
     last_owners: dict[str, Client] = {}
     for life in itertools.count():
         table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
+        reused = name in last_owners
         owner = last_owners[name] = Client(Session(run, table), "owner")
         certain = _is_certain(owner, "create_table", table.definition())
         writer = Writer(owner.session, f"life{life}", owner.random.choice(run.servers))
@@ -24,7 +25,10 @@ def recycle(run: Run) -> None:
         for server in run.servers:
             owner.call("scan", {}, server=server)
         goes_on = owner.rest(2)
-        certain &= _is_certain(owner, "drop_table", {})
+        if reused:
+            _drop_as_seen(owner)
+        else:
+            certain &= _is_certain(owner, "drop_table", {})
         # Only some are asked, so that the others learn of the drop from nobody but the system.
         owner.call("table", {})
         if not goes_on:
@@ -34,6 +38,13 @@ def recycle(run: Run) -> None:
     # By now a late copy of a creation has had its chance.
     for owner in last_owners.values():
         owner.insist("table", {})
+
+
+def _drop_as_seen(owner: Client) -> None:
+    """A drop of a reused name must say which table it means, so its late copies are void."""
+    while (table := owner.insist("table", {})).ok:
+        if not owner.call("drop_table", {}, {"seen": f"{table.reply['id']}:{table.reply['instant']}"}).unknown:
+            return
 
 
 def _is_certain(owner: Client, kind: str, request: Json) -> bool:

@@ -121,6 +121,16 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         return send("DELETE", path, new byte[0], "");
     }
 
+    /** A table that has no sequencer yet gets one by the first attempt, which is then void. */
+    void dropAsSeen() {
+        eventually().until(() -> {
+            JsonNode seen = get("").ok();
+            Reply reply = with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"))
+                    .delete("");
+            return reply.status() != 503 && reply.ok() != null;
+        });
+    }
+
     Reply post(String path, String json) {
         return postExactly(path, json.replace('\'', '"'));
     }

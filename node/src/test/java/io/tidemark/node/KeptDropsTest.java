@@ -43,7 +43,7 @@ class KeptDropsTest {
         String id = create("");
         table.write("n\n1\n2\n3\n");
         table.erase("n\n2\n");
-        table.delete("").ok();
+        dropByTwoCopies();
         // Taking the name again finishes whatever the drop deletes.
         create("");
 
@@ -63,7 +63,7 @@ class KeptDropsTest {
         table.write("n\n3\n5\n");
         table.write("n\n4\n");
         table.erase("n\n5\n");
-        table.delete("").ok();
+        dropByTwoCopies();
 
         for (String keys : List.of("1", "11")) {
             Api small = cluster.start("server", "--set=tail_heap_keys=" + keys).table("t");
@@ -81,13 +81,18 @@ class KeptDropsTest {
         table.with("Tidemark-Seen", second + ":" + instant).delete("").ok();
         String third = create(", 'erase_seconds': 0");
         table.write("n\n1\n");
-        table.delete("").ok();
+        dropByTwoCopies();
         create("");
 
         assertThat(keptIds()).isEmpty();
         for (String id : List.of(first, second, third)) {
             table.get("/dropped/rows?id=" + id).fails(404, "not_found");
         }
+    }
+
+    private void dropByTwoCopies() {
+        table.delete("").fails(503, "unavailable");
+        table.delete("").ok();
     }
 
     private String create(String more) {

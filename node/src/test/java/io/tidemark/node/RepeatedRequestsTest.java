@@ -52,6 +52,47 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void aBareDropOfAReusedNameMustBeRepeatedIfTheCreationWasBareToo() {
+        table.delete("").ok();
+        for (int reload = 0; reload < 2; reload++) {
+            create().write("n\n1\n");
+            assertThat(table.delete("").fails(503, "unavailable")).contains("late copy", "Tidemark-Seen");
+            assertThat(table.get("/rows").column("n")).containsExactly("1");
+            table.delete("").ok();
+        }
+    }
+
+    @Test
+    void noBareDropTakesATableThatATaggedRequestMadeUnderAReusedName() {
+        table.delete("").ok();
+        create().dropAsSeen();
+        api.table("missed").delete("").fails(404, "not_found");
+        for (String name : List.of("t", "missed")) {
+            api.with("Tidemark-Request", "f".repeat(32)).createTable(name, "", "n int");
+            String id = api.table(name).get("").ok().get("id").asText();
+            for (int copy = 0; copy < 3; copy++) {
+                assertThat(api.table(name).delete("").invalid()).contains("Tidemark-Seen: " + id);
+            }
+            api.table(name).dropAsSeen();
+        }
+    }
+
+    @Test
+    void noBareDropOrAbortReachesTheNextIndexOfItsName() {
+        table.write("n\n1\n");
+        String index = "{'name': 'i', 'columns': ['n']}";
+        table.post("/indexes", index).ok();
+        table.delete("/indexes/i").ok();
+        table.post("/indexes", index).ok();
+
+        assertThat(table.delete("/indexes/i").invalid()).contains("late copy", "Tidemark-Seen");
+        assertThat(table.post("/indexes/i/abort", "{}").invalid()).contains("late copy");
+
+        assertThat(table.get("/indexes/i").ok().get("state").asText()).isEqualTo("building");
+        asSeenNow().delete("/indexes/i").ok();
+    }
+
+    @Test
     void aRepeatedLimitIsRefusedOnceTheOldOneWasPutBack() {
         table.write("n\n1\n");
         // With no worker it stays building.
@@ -106,7 +147,7 @@ class RepeatedRequestsTest {
         assertThat(own.post("/v1/tables", definition).fails(404, "not_found")).contains("dropped since");
         api.table("u").get("").fails(404, "not_found");
         other.post("/v1/tables", definition).ok();
-        api.table("u").delete("").ok();
+        api.table("u").dropAsSeen();
         own.post("/v1/tables", definition).fails(404, "not_found");
     }
 
@@ -118,7 +159,7 @@ class RepeatedRequestsTest {
                 .toList();
         for (Api sender : senders) {
             sender.post("/v1/tables", definition).ok();
-            api.table("u").delete("").ok();
+            api.table("u").dropAsSeen();
         }
 
         senders.forEach(late -> late.post("/v1/tables", definition).fails(404, "not_found"));
@@ -145,7 +186,7 @@ class RepeatedRequestsTest {
                     table.write("n\n2\n");
                 }
             }
-            table.delete("").ok();
+            table.dropAsSeen();
             create();
         }
         table.write("n\n1\n");

@@ -61,7 +61,7 @@ class TablesTest {
         keyed("again").write("id\nold\n");
         for (int round = 0; round < 4; round++) {
             second.table("again").get("/rows").ok();
-            first.table("again").delete("").ok();
+            first.table("again").dropAsSeen();
             Api.Reply part = keyed("again").upload("rows", "id\nnew\n");
             if (round % 2 == 0) {
                 assertThat(second.table("again").get("/rows").rows()).isEmpty();

@@ -67,14 +67,14 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object drop(Exchange exchange) {
-        Index index = change(exchange, DropIndex::new);
+        Index index = end(exchange, DropIndex::new);
         LOG.info("Dropped index {} of table {}", index.name(), Paths.table(exchange));
         return Views.of(server).index(index);
     }
 
     private Object abort(Exchange exchange) {
         exchange.fields();
-        change(exchange, AbortIndex::new);
+        end(exchange, AbortIndex::new);
         LOG.info("Was asked to abort index {} of table {}", Paths.index(exchange), Paths.table(exchange));
         return view(exchange, Paths.index(exchange));
     }
@@ -84,14 +84,19 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         if (!request.mentions(RATE)) {
             throw ErrorCode.INVALID.error("Missing field '" + RATE + "'. To lift the limit, give null.");
         }
-        change(exchange, id -> new LimitIndex(id, request.integer(RATE, 1).orElse(NO_LIMIT)));
+        Target target = Target.of(server, exchange);
+        long id = target.table().index(Paths.index(exchange)).id();
+        target.execute(new LimitIndex(id, request.integer(RATE, 1).orElse(NO_LIMIT)));
         return view(exchange, Paths.index(exchange));
     }
 
     /** Returns the index as it was. */
-    private Index change(Exchange exchange, LongFunction<Command> byId) {
+    private Index end(Exchange exchange, LongFunction<Command> byId) {
         Target target = Target.of(server, exchange);
         Index index = target.table().index(Paths.index(exchange));
+        if (target.seen() == null) {
+            server.dropsByName().bare().confirmIndex(target.table(), index.name());
+        }
         target.execute(byId.apply(index.id()));
         return index;
     }

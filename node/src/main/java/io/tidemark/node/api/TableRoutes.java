@@ -64,6 +64,9 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 definition.name(),
                 caller,
                 () -> server.createTable(server.vacancy(definition.name(), caller), definition));
+        if (caller.requestTag().isEmpty()) {
+            server.dropsByName().noteBareCreation(table);
+        }
         LOG.info("Created table {} with id {}", table.name(), table.id());
         return views().table(table);
     }

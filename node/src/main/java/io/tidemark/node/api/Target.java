@@ -59,7 +59,18 @@ record Target(
             Target target = of(server, exchange);
             server.dropTableAsOf(target.table, Objects.requireNonNull(target.seen), target.caller);
         } else {
-            server.dropTable(server.tableToDrop(Paths.table(exchange)), false, exchange::clientWaiting);
+            TableState table = server.tableToDrop(Paths.table(exchange));
+            server.dropTable(table, false, new Caller() {
+                @Override
+                public boolean waiting() {
+                    return exchange.clientWaiting();
+                }
+
+                @Override
+                public void confirmDrop(String name, String tableId) {
+                    server.dropsByName().bare().confirmTable(table);
+                }
+            });
         }
     }
 

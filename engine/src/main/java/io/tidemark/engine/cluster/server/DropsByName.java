@@ -52,18 +52,33 @@ public final class DropsByName {
 
     /** Call it before the drop. A proxy that repeats a request with its cookies can still confirm a late one, so doubt keeps the rows too. */
     void admit(TableState table, boolean keepRows, Caller caller) {
-        boolean hadForerunner = host.liveNames()
-                .catalog()
-                .latest(table.name())
-                .filter(entry -> entry.tableId().equals(table.id()) && entry.generation() > 0)
-                .isPresent();
-        boolean inDoubt = hadForerunner || kept.wasMissed(table.name());
+        boolean inDoubt = wasDroppedBefore(table);
         if (inDoubt) {
             caller.confirmDrop(table.name(), table.id());
         }
         if (table.following() == null && (inDoubt || keepRows)) {
             kept.keep(table, host.node().scheduler().nowMillis());
         }
+    }
+
+    /** Call it after a creation whose request had no tag. */
+    public void noteBareCreation(TableState table) {
+        if (wasDroppedBefore(table)) {
+            bare().allowRepeats(table);
+        }
+    }
+
+    public BareDrops bare() {
+        return new BareDrops(host.node());
+    }
+
+    private boolean wasDroppedBefore(TableState table) {
+        return host.liveNames()
+                        .catalog()
+                        .latest(table.name())
+                        .filter(entry -> entry.tableId().equals(table.id()) && entry.generation() > 0)
+                        .isPresent()
+                || kept.wasMissed(table.name());
     }
 
     /** The dropped tables of this name that still have their rows. */
