@@ -9,7 +9,8 @@ Three losses had only a sentence in the manual. Each came from one party deletin
 | An Iceberg drop with no purge, the only one that Spark can send, left the rows for good, and nothing listed them. | It is a kept drop: listed, readable, and deleted within the period of erasure. | Iceberg keeps the files so that the table can be registered again, and a table in our store cannot be. |
 
 Our own exports allow maintenance, so at first they could no longer be imported. Writing them with `gc.enabled=false` would have stopped the maintenance of every exported table instead.
-An export to which no catalog has committed is therefore accepted as it is. Whoever imports one must not also put it in a catalog that maintains it.
+So we accepted an export to which no catalog had committed. That was wrong: Spark opened such a folder after its import, rewrote and expired it, and the imported table could no longer be read.
+Nothing shows whether an export is in a catalog, or will be. Exports now have `gc.enabled=false`, and the import makes no exception. Maintenance then fails with Iceberg's own message until its owner sets the property, which loses nothing.
 
 A plain folder of Parquet files has no such property, so its owner must still leave the imported files alone.
 

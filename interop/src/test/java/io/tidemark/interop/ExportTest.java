@@ -73,6 +73,26 @@ class ExportTest {
         }
     }
 
+    @Test
+    void anExportIsImportedOnlyWhileNoMaintenanceCanDeleteItsFiles() throws Exception {
+        try (TestCluster cluster = new TestCluster(folder, "cluster", options -> options.servers(1))) {
+            Table table = cluster.client.createTable(
+                    "own", List.of(new ColumnDefinition("id", "long", true)), List.of(), null);
+            table.writer().write("row", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
+            String place = folder.resolve("lake/export").toString();
+            cluster.command("export", "own", place);
+            cluster.command("import", "again", place);
+            assertThat(cluster.scan("again")).containsExactly(List.of("1"));
+
+            Path metadata = Path.of(place, "metadata/v1.metadata.json");
+            String written = Files.readString(metadata);
+            assertThat(written).contains("\"gc.enabled\":\"false\"");
+            Files.writeString(metadata, written.replace("\"gc.enabled\":\"false\"", "\"gc.enabled\":\"true\""));
+            assertThatThrownBy(() -> cluster.command("import", "maintained", place))
+                    .hasMessageContaining("gc.enabled=false");
+        }
+    }
+
     private String exportOrError(TestCluster cluster) throws Exception {
         try {
             return export(cluster);

@@ -110,27 +110,13 @@ public final class Exporter {
         String uuid = ServedProperties.uuidOf(scheduler.uniqueName());
         target.put(
                 "metadata/v1.metadata.json",
-                Json.bytes(MetadataJson.of(
-                        uuid,
-                        location,
-                        view,
-                        properties(metadata, files.stream().noneMatch(inPlace)),
-                        now,
-                        snapshot)));
+                Json.bytes(MetadataJson.of(uuid, location, view, properties(metadata), now, snapshot)));
         target.put("metadata/version-hint.text", "1".getBytes(StandardCharsets.UTF_8));
         long rows = files.stream()
                 .mapToLong(file -> file.data().recordCount() - file.deleted().getLongCardinality())
                 .sum();
         long written = entries.stream().filter(ofFile -> !ofFile.isEmpty()).count();
         return new Exported(folder.path("v1.metadata.json"), Math.toIntExact(written), rows);
-    }
-
-    /** Whether this is an export to which no catalog has committed. Other writers put counts in their summaries. */
-    static boolean wrote(TableMetadata metadata) {
-        return metadata.previousFiles().isEmpty()
-                && metadata.snapshots().stream()
-                        .allMatch(snapshot -> DataOperations.OVERWRITE.equals(snapshot.operation())
-                                && snapshot.summary().isEmpty());
     }
 
     private static IcebergView viewOf(TableMetadata metadata) {
@@ -156,13 +142,13 @@ public final class Exporter {
         return new MetadataJson.Listed(id, null, 1, now, Map.of("operation", DataOperations.OVERWRITE), list);
     }
 
-    /** A table that shares its data files must not delete them. */
-    private static Map<String, String> properties(TableMetadata metadata, boolean ownsData) {
+    /** Its data files may be shared: with the cluster if they stayed in place, or with a table that imports it. */
+    private static Map<String, String> properties(TableMetadata metadata) {
         Map<String, String> properties = new HashMap<>(metadata.properties());
         properties
                 .keySet()
                 .removeIf(name -> name.startsWith("tidemark.") || name.equals(TableProperties.MANIFEST_MERGE_ENABLED));
-        properties.put(TableProperties.GC_ENABLED, String.valueOf(ownsData));
+        properties.put(TableProperties.GC_ENABLED, "false");
         return properties;
     }
 }

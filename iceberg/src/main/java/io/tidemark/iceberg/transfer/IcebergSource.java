@@ -63,12 +63,11 @@ final class IcebergSource {
                     "Cannot import " + source
                             + ": it describes a table of a Tidemark cluster, which deletes the files that it has compacted. Export that table first.");
         }
-        if (metadata.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)
-                && !Exporter.wrote(metadata)) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot import " + source
-                            + ": its own maintenance would delete files that the import needs. Set its table property"
-                            + " gc.enabled=false and import the metadata that has it, or use `tidemark follow` while it stays in use.");
+        if (metadata.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
+            throw ErrorCode.INVALID.error("Cannot import " + source
+                    + ": its own maintenance would delete files that the import needs. Set its table property"
+                    + " gc.enabled=false and import the metadata that has it, or use `tidemark follow` while it stays in use."
+                    + " For an export that is in no catalog, change the property in its metadata file.");
         }
     }
 
