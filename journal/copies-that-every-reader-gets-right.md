@@ -24,4 +24,4 @@ A table with a `uuid` column pays for decoding and encoding every append. None o
 
 **What is left.** Files that were appended earlier, or that are taken in place, stay as their writers made them.
 
-**Tests.** `AppendedValuesTest`, `AppendedNaNTest`, `OwnCopiesTest` and `S3StoreTest.copiesOnlyTheVersionThatItIsGiven`.
+**Tests.** `AppendedValuesTest`, `AppendedNaNTest`, `EarlierAppendsTest` for the files of 0.4.0, `OwnCopiesTest` and `S3StoreTest.copiesOnlyTheVersionThatItIsGiven`.
