@@ -26,7 +26,23 @@ On a keyed table it was worse. Spark turns `MERGE ... WHEN NOT MATCHED THEN INSE
 
 **Cost.** A writer that does not read pays one report for each commit, which touches no store. One that reads pays the footers and key columns of the commits since. Concurrent PyIceberg appenders need `warehouse=writers`.
 
-**What is left.** Behind a proxy that drops cookies or changes their paths the server sees no read, and Java's appends are blind as before. The same holds when another statement of the same session opens the table in the meantime.
-Refusing commits that bring no cookie would stop every Spark writer behind such a proxy. With Spark's table cache, an `INSERT` soon after a `SELECT` fails once if another writer has written one of its keys in between.
+**Three holes in that.** With real Spark, the `MERGE` still replaced an acknowledged row in two cases, and the code showed a third.
+
+- The table was empty. Iceberg Java scans a table with no snapshot without a plan or a report, so every first load was unguarded. The cookie now says that the client began from such a table, and an engine's append then counts as having read it.
+  Counting it for every client would have made PyIceberg's declared writers conflict on each new table.
+- A proxy dropped the cookies, so a header chose safety. A commit without the table's cookie now counts as one that may have read at any retained instant. Its requirement holds, and its keys are compared with all retained commits, up to 256 files.
+  Refusing all such commits would have stopped inserts of new keys too. The rule waits for feature level 4, since a load from an older server sets no cookie.
+- A client could turn its reports off. The catalog's configuration now overrides that.
+
+**What is left.** The cookie belongs to a session, so another statement of it that opens the table or commits to it ends the read of a `MERGE` that still runs (`known-bugs/iceberg/44`). We tried these on paper.
+
+| Option | Why not |
+| --- | --- |
+| Keep the read past opens and commits | "Scan, commit, commit" is also a `SELECT` and two `INSERT`s, which would then fail wherever keys are written often. |
+| Serve a `write.data.path` that names the load, so that a statement's files tell when it began | Users copy properties to new tables, whose files our cleanup would then delete. |
+| Put that in the table's location | A folder store would keep three folders for each commit. Spark also takes the location only after its shuffles, from a cached table that the other statement may have refreshed. |
+| Tell a `MERGE` by a scan of only the key | Its condition can name any column. |
+
+With Spark's table cache, an `INSERT` soon after a `SELECT` fails once if another writer has written one of its keys in between.
 
 **Tests.** `ReadThenAppendTest`, and `test_a_stale_overwrite_or_upsert_that_found_no_rows_conflicts`.

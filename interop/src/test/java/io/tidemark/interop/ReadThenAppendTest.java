@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.AppendFiles;
@@ -29,6 +30,8 @@ class ReadThenAppendTest extends WithJavaCatalog {
             Types.NestedField.optional(1, "id", Types.IntegerType.get()),
             Types.NestedField.optional(2, "v", Types.StringType.get()));
     private static final Map<String, String> KEYED = Map.of("tidemark.key", "id");
+    /** The server reads only the first such header. */
+    private static final Map<String, String> NO_COOKIES = Map.of("header.Cookie", "other=1");
 
     @Test
     void aStatementReplacesNoRowThatCameAfterItsRead() throws IOException {
@@ -58,6 +61,61 @@ class ReadThenAppendTest extends WithJavaCatalog {
         Table reopened = catalog.loadTable(name("apart"));
         insert(reopened.newAppend(), reopened, 3);
         assertThat(cluster.scan("apart")).contains(List.of("1", "other"), List.of("2", "own"), List.of("3", "own"));
+    }
+
+    @Test
+    void aScanOfAnEmptyTableCountsThoughItSendsNoRequest() throws IOException {
+        catalog.buildTable(name("empty"), SCHEMA).withProperties(KEYED).create();
+        Table table = catalog.loadTable(name("empty"));
+        otherWrites("empty", 1);
+        assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
+                .hasMessageContaining("has written one of its keys");
+        assertThat(cluster.scan("empty")).containsExactly(List.of("1", "other"));
+
+        Table apart =
+                catalog.buildTable(name("first"), SCHEMA).withProperties(KEYED).create();
+        otherWrites("first", 1);
+        insert(apart.newAppend(), apart, 2);
+    }
+
+    @Test
+    void aStatementWithNoCookiesReplacesNoRecentRowUnlessItOnlyWrites() throws IOException {
+        create("hidden", KEYED);
+        try (RESTCatalog stripped = StockClients.connect(cluster.url(0), NO_COOKIES)) {
+            Table table = stripped.loadTable(name("hidden"));
+            scan(table);
+            otherWrites("hidden", 1);
+            assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContainingAll("cookie", "warehouse=writers");
+            insert(table.newAppend(), table, 2);
+        }
+        assertThat(cluster.scan("hidden")).contains(List.of("1", "other"), List.of("2", "own"));
+
+        Map<String, String> options = new HashMap<>(NO_COOKIES);
+        options.put("warehouse", "writers");
+        try (RESTCatalog writer = StockClients.connect(cluster.url(0), options)) {
+            Table table = writer.loadTable(name("hidden"));
+            insert(table.newAppend(), table, 1);
+        }
+        assertThat(cluster.scan("hidden")).contains(List.of("1", "own"));
+    }
+
+    @Test
+    void aClientWithNoCookiesHearsOfEveryCommitThatCameAfterItsCheck() throws IOException {
+        create("unseen", Map.of());
+        try (RESTCatalog stripped = StockClients.connect(cluster.url(0), NO_COOKIES)) {
+            Table table = stripped.loadTable(name("unseen"));
+            assertThatThrownBy(() -> insertJustAfterAnother(table, "unseen")).isInstanceOf(CommitFailedException.class);
+        }
+    }
+
+    @Test
+    void aClientThatPlansForItselfCannotTurnItsReportsOff() throws IOException {
+        try (RESTCatalog quiet =
+                StockClients.connect(cluster.url(0), Map.of("rest-metrics-reporting-enabled", "false"))) {
+            assertThat(quiet.properties()).containsEntry("rest-metrics-reporting-enabled", "true");
+        }
     }
 
     @Test

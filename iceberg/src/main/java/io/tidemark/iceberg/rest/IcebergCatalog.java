@@ -274,6 +274,8 @@ public final class IcebergCatalog {
         config.putObject("defaults");
         ObjectNode overrides = config.putObject("overrides");
         client.planningOptions(dialect).forEach(overrides::put);
+        // Without its reports, a client that plans for itself would seem never to read.
+        overrides.put("rest-metrics-reporting-enabled", "true");
         if (!unset) {
             overrides.put("prefix", warehouse);
         }

@@ -26,6 +26,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -100,10 +101,9 @@ final class Append {
         long base = instantOf(parent, state);
         String rebase = state.header().properties().get(ServedProperties.REBASE_APPENDS);
         if ("false".equals(rebase) && summary.rebasesItself() && readOf(state, sender) instanceof Long readAt) {
-            new WritesSince(state, readAt).requireNone();
+            new WritesSince(state, readAt, true).requireNone();
         }
-        boolean rebased = !"false".equals(rebase)
-                && (summary.job().isPresent() || isBlind(state, base, sender, "true".equals(rebase)));
+        boolean rebased = !"false".equals(rebase) && (summary.job().isPresent() || isBlind(state, base, sender));
         return terms(rebased ? null : base, summary.job().isPresent() ? base : Long.MAX_VALUE);
     }
 
@@ -111,24 +111,43 @@ final class Append {
      * An overwrite or a merge that finds nothing to replace comes as an append too. So an append is taken for blind only if
      * someone has said so, or if its client would answer a conflict by sending it again.
      */
-    private boolean isBlind(TableState state, long base, Sender sender, boolean tableSaysSo) {
+    private boolean isBlind(TableState state, long base, Sender sender) {
         if (!summary.blind() || !onlyAppends()) {
             return false;
         }
         if (readOf(state, sender) instanceof Long readAt) {
             // Had it checked its read against later commits, that file would have stopped it.
-            return summary.rebasesItself() && new WritesSince(state, readAt).addedAFileBy(base);
+            return summary.rebasesItself() && new WritesSince(state, readAt, true).addedAFileBy(base);
         }
-        return summary.rebasesItself() || summary.ofStream() || sender.onlyWrites() || tableSaysSo;
+        return isSaidToBeBlind(state, sender) || (summary.rebasesItself() && !sender.hidesItsReads(state));
     }
 
-    /** The instant after which no other commit may have written one of its keys. */
-    @Nullable
-    Long keysUnwrittenSince(TableState state, Sender sender) {
-        return state.schema().keyed() && summary.byEngine() && summary.rebasesItself() ? readOf(state, sender) : null;
+    private boolean isSaidToBeBlind(TableState state, Sender sender) {
+        return summary.ofStream()
+                || sender.onlyWrites()
+                || "true".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
+    }
+
+    /** The commits that must not have written one of its keys. */
+    Optional<WritesSince> rivals(TableState state, Sender sender) {
+        if (!state.schema().keyed() || !summary.byEngine() || !summary.rebasesItself()) {
+            return Optional.empty();
+        }
+        if (readOf(state, sender) instanceof Long readAt) {
+            return Optional.of(new WritesSince(state, readAt, true));
+        }
+        return sender.hidesItsReads(state) && !isSaidToBeBlind(state, sender)
+                ? Optional.of(WritesSince.anyRead(state))
+                : Optional.empty();
     }
 
     private @Nullable Long readOf(TableState state, Sender sender) {
+        if (sender.beganEmpty(state)
+                && summary.byEngine()
+                && summary.rebasesItself()
+                && !isSaidToBeBlind(state, sender)) {
+            return 0L;
+        }
         return summary.ofStream() ? null : sender.readOf(state);
     }
 

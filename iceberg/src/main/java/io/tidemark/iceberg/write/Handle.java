@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loadedAt the instant of the metadata that it got last
  * @param readAt the instant of the metadata that it last planned a scan from, unless it has committed or opened the table since
+ * @param beganEmpty it began from a table with no snapshot, which Iceberg Java scans with no request
  */
-public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
+public record Handle(String uuid, long loadedAt, @Nullable Long readAt, boolean beganEmpty) {
     private static final String COOKIE = Cookies.PREFIX + "table";
-    private static final Pattern FORM = Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})(?:\\.([0-9]{1,18}))?");
+    private static final Pattern FORM =
+            Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})(?:\\.([0-9]{1,18}))?(\\.empty)?");
 
     public static Optional<Handle> in(Cookies cookies) {
         return cookies.get(COOKIE)
@@ -25,7 +27,8 @@ public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
                 .map(parts -> new Handle(
                         parts.group(1),
                         Long.parseLong(parts.group(2)),
-                        parts.group(3) == null ? null : Long.valueOf(parts.group(3))));
+                        parts.group(3) == null ? null : Long.valueOf(parts.group(3)),
+                        parts.group(4) != null));
     }
 
     /** That of a client which begins anew from this metadata. */
@@ -33,24 +36,26 @@ public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
         return new Handle(
                 metadata.path("table-uuid").asText(),
                 metadata.path("last-sequence-number").asLong(),
-                null);
+                null,
+                metadata.path("snapshots").isEmpty());
     }
 
     public Handle refreshedTo(Handle later) {
-        return uuid.equals(later.uuid) ? new Handle(uuid, later.loadedAt, readAt) : later;
+        return uuid.equals(later.uuid) ? new Handle(uuid, later.loadedAt, readAt, beganEmpty) : later;
     }
 
     public Handle afterRead() {
-        return new Handle(uuid, loadedAt, loadedAt);
+        return new Handle(uuid, loadedAt, loadedAt, false);
     }
 
     public Handle withNoRead() {
-        return new Handle(uuid, loadedAt, null);
+        return new Handle(uuid, loadedAt, null, false);
     }
 
     /** The path keeps it out of the requests for other tables, of which a client may use thousands. */
     public String asCookie(String tablePath) {
-        return COOKIE + "=" + uuid + "." + loadedAt + (readAt == null ? "" : "." + readAt) + "; Path=" + tablePath;
+        return COOKIE + "=" + uuid + "." + loadedAt + (readAt == null ? "" : "." + readAt)
+                + (beganEmpty ? ".empty" : "") + "; Path=" + tablePath;
     }
 
     boolean isOf(String tableId) {

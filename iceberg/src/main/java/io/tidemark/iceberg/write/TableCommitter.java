@@ -175,8 +175,8 @@ public final class TableCommitter {
             ClientFiles files = append.files(context.store(), policy, state.header());
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
-            if (append.keysUnwrittenSince(state, sender) instanceof Long readAt) {
-                commitUnlessKeysWritten(state, readAt, prepared, terms, sender.caller());
+            if (append.rivals(state, sender).orElse(null) instanceof WritesSince rivals) {
+                commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());
             } else {
                 server.execute(state, prepared.commit().apply(terms), sender.caller());
             }
@@ -198,13 +198,13 @@ public final class TableCommitter {
 
     /** Each try compares the keys with those of the commits since the last, and holds only if no further one comes. */
     private void commitUnlessKeysWritten(
-            TableState atArrival, long readAt, Append.Prepared append, SnapshotTerms terms, Caller caller) {
-        long compared = readAt;
+            TableState atArrival, WritesSince rivals, Append.Prepared append, SnapshotTerms terms, Caller caller) {
+        long compared = rivals.readAt();
         for (int tries = 1; ; tries++) {
             TableState now = server.findTable(atArrival.name())
                     .filter(table -> table.id().equals(atArrival.id()))
                     .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The table was dropped during the commit"));
-            new WritesSince(now, compared).requireNoKeyOf(append.files(), context);
+            new WritesSince(now, compared, rivals.readWasSeen()).requireNoKeyOf(append.files(), context);
             compared = now.instant();
             long unchangedSince = Objects.requireNonNullElse(terms.unchangedSince(), compared);
             try {

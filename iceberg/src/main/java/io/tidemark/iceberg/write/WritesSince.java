@@ -19,10 +19,21 @@ import java.util.stream.Stream;
 /**
  * What others have committed since a client read the table. Its refusals are final, since Iceberg Java answers a conflict
  * by sending the same rows again.
+ *
+ * @param readWasSeen false if the client only may have read
  */
-record WritesSince(TableState table, long readAt) {
+record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     private static final int PARALLEL_READS = 16;
     private static final long MOST_HELD_KEYS = 8 << 20;
+    private static final int MOST_FILES_WITH_NO_READ = 256;
+
+    /** Since the earliest instant that can still be read. */
+    static WritesSince anyRead(TableState table) {
+        Snapshot oldest = table.snapshots().isEmpty()
+                ? null
+                : table.snapshots().firstEntry().getValue();
+        return new WritesSince(table, oldest == null || oldest.parentId() == 0 ? 0 : oldest.instant(), false);
+    }
 
     /** Whether one of them, up to the instant, added a file that no filter can rule out. */
     boolean addedAFileBy(long instant) {
@@ -47,7 +58,9 @@ record WritesSince(TableState table, long readAt) {
         boolean holdsOwn = rowsOf(own) <= rowsOf(others);
         List<ParquetSource> held = holdsOwn ? own : others;
         long rows = rowsOf(held);
-        if ((oldest.parentId() != 0 && oldest.lastWrite() > readAt) || rows > MOST_HELD_KEYS) {
+        if ((oldest.parentId() != 0 && oldest.lastWrite() > readAt)
+                || rows > MOST_HELD_KEYS
+                || (!readWasSeen && others.size() > MOST_FILES_WITH_NO_READ)) {
             throw conflict("may have written one of its keys");
         }
         if (rows > 0
@@ -97,7 +110,13 @@ record WritesSince(TableState table, long readAt) {
         return files.stream().mapToLong(ParquetSource::rows).sum();
     }
 
-    private static TidemarkException conflict(String what) {
+    private TidemarkException conflict(String what) {
+        if (!readWasSeen) {
+            return ErrorCode.INVALID.error("Cannot commit the append: a recent commit " + what
+                    + ", and the request has no cookie to show whether its statement read the table before that."
+                    + " Nothing was changed. Let the proxy pass cookies on with their paths, or set the catalog option"
+                    + " warehouse=writers in a job that runs no MERGE.");
+        }
         return ErrorCode.INVALID.error("Cannot commit the append: since this client read the table, another writer "
                 + what + ". Nothing was changed. Run the statement again.");
     }

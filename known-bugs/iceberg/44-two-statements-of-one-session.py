@@ -1,0 +1,17 @@
+"""Spark's insert-only MERGE replaces a row that another statement of its session inserted while it ran. --control gives each a session."""
+
+from rig import CONTROL, HERE, Rig, main
+
+
+def case():
+    with Rig() as rig:
+        rig.create("t", {"id": "long", "status": "string"}, key=["id"])
+        rig.write("t", {"id": [0], "status": ["first"]})
+        spark = rig.java(HERE / "TwoStatements.java", rig.url, "apart" if CONTROL else "together")
+        said = spark.stdout.read()
+        assert spark.wait() == 0, said
+        got = [row["status"] for row in rig.rows("t") if row["id"] == 1]
+        return got == ["delivered"], f"expected the acknowledged row 'delivered' to stay, got {got}"
+
+
+main(case)
