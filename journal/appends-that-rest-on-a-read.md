@@ -31,6 +31,7 @@ On a keyed table it was worse. Spark turns `MERGE ... WHEN NOT MATCHED THEN INSE
 - The table was empty. Iceberg Java scans a table with no snapshot without a plan or a report, so every first load was unguarded. The cookie now says that the client began from such a table, and an engine's append then counts as having read it.
   Counting it for every client would have made PyIceberg's declared writers conflict on each new table.
 - A proxy dropped the cookies, so a header chose safety. A commit without the table's cookie now counts as one that may have read at any retained instant. Its requirement holds, and its keys are compared with all retained commits, up to 256 files.
+  Holding the requirement at every attempt failed 32 of 192 commits of 12 such appenders. So it is waived from Java's second attempt on, which its manifest list's name shows: by then it has passed over another's file, as in 3.
   Refusing all such commits would have stopped inserts of new keys too. The rule waits for feature level 4, since a load from an older server sets no cookie.
 - A client could turn its reports off. The catalog's configuration now overrides that.
 

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
@@ -102,11 +106,28 @@ class ReadThenAppendTest extends WithJavaCatalog {
     }
 
     @Test
-    void aClientWithNoCookiesHearsOfEveryCommitThatCameAfterItsCheck() throws IOException {
+    void aClientWithNoCookiesHearsOfOneCommitThatCameAfterItsCheck() throws IOException {
         create("unseen", Map.of());
         try (RESTCatalog stripped = StockClients.connect(cluster.url(0), NO_COOKIES)) {
             Table table = stripped.loadTable(name("unseen"));
             assertThatThrownBy(() -> insertJustAfterAnother(table, "unseen")).isInstanceOf(CommitFailedException.class);
+
+            // Another commit overtakes each of its attempts.
+            TableOperations operations = ((HasTableOperations) table).operations();
+            AtomicInteger attempts = new AtomicInteger();
+            TableOperations overtaken = (TableOperations) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {TableOperations.class}, (_, method, arguments) -> {
+                        if (method.getName().equals("commit")) {
+                            otherWrites("unseen", 10 + attempts.incrementAndGet());
+                        }
+                        try {
+                            return method.invoke(operations, arguments);
+                        } catch (InvocationTargetException e) {
+                            throw e.getCause();
+                        }
+                    });
+            insert(new BaseTable(overtaken, "unseen").newAppend(), table, 2);
+            assertThat(attempts).hasValue(2);
         }
     }
 

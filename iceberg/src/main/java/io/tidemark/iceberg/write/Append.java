@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -43,6 +44,9 @@ final class Append {
 
     /** Lower ids could be taken for instants. Clients draw theirs from 63 random bits. */
     private static final long LOWEST_SNAPSHOT_ID = 1L << 32;
+
+    /** Iceberg Java numbers the manifest list of each attempt. */
+    private static final Pattern LATER_ATTEMPT = Pattern.compile("/snap-[0-9]+-([2-9]|[1-9][0-9]+)-[^/]+$");
 
     private static final int PARALLEL_READS = 16;
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
@@ -119,7 +123,14 @@ final class Append {
             // Had it checked its read against later commits, that file would have stopped it.
             return summary.rebasesItself() && new WritesSince(state, readAt, true).addedAFileBy(base);
         }
-        return isSaidToBeBlind(state, sender) || (summary.rebasesItself() && !sender.hidesItsReads(state));
+        if (isSaidToBeBlind(state, sender)) {
+            return true;
+        }
+        // After a conflict its base came later than any read.
+        return summary.rebasesItself()
+                && (!sender.hidesItsReads(state)
+                        || (LATER_ATTEMPT.matcher(last().manifestListLocation()).find()
+                                && new WritesSince(state, base - 1, false).addedAFileBy(base)));
     }
 
     private boolean isSaidToBeBlind(TableState state, Sender sender) {
