@@ -8,7 +8,7 @@ def case():
         rig.create("t", {"id": "long", "status": "string"}, key=["id"])
         rig.write("t", {"id": [0], "status": ["first"]})
         spark = rig.java(HERE / "TwoStatements.java", rig.url, "apart" if CONTROL else "together")
-        said = spark.stdout.read()
+        print(spark.stdout.read()[:300])
         assert spark.wait() == 0, (rig.dir / "java.log").read_text()[-2000:]
         got = [row["status"] for row in rig.rows("t") if row["id"] == 1]
         return got == ["delivered"], f"expected the acknowledged row 'delivered' to stay, got {got}"

@@ -9,6 +9,8 @@ public class TwoStatements {
     static final CompletableFuture<Void> INSERTED = new CompletableFuture<>();
 
     public static void main(String[] args) {
+        // Tasks must find this class, which the launcher compiled in memory.
+        Thread.currentThread().setContextClassLoader(TwoStatements.class.getClassLoader());
         SparkSession spark = SparkSession.builder().master("local[4]")
                 .config("spark.ui.enabled", false)
                 .config("spark.sql.shuffle.partitions", 1)
