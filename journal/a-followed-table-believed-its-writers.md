@@ -17,6 +17,21 @@ Stock ClickHouse lists a manifest as adding one file, however many it has. A tab
 Counts still spread work over tasks, where a wrong one costs only time. What the specification makes an entry inherit from its list is no claim, since it has no other source.
 The data file that a position delete names in its entry is believed, as by every reader.
 
+## Plans believed them still
+
+Setting 37 claims falsely, one at a time, and comparing Spark on the source with a scan, a lookup and a plan showed what was left. A snapshot with deletes was planned by Iceberg's planner.
+That passes over a manifest listed with no files, and under a filter over an entry of 0 rows, also one of deletes. So a scan had 5 rows and a plan 3, two of them wrong. Spark also reads nothing of a file whose entry has a size of 0.
+
+| Option | Verdict |
+| --- | --- |
+| Leave it, since Spark does the same on the source | One snapshot would have two answers. |
+| Hide the counts from Iceberg's planner | It takes wrappers of a table, a snapshot and a manifest, and an entry's count still gets through. |
+| Plan every snapshot ourselves | Iceberg narrows equality deletes by their bounds, so each lookup on a table of upserts would read all of its partition's. |
+| **Plan ourselves only where a manifest would mislead Iceberg** | Chosen. Each manifest that a filter needs is read once more, and the verdict is cached. A file that really is empty costs one footer, and changes nothing. |
+
+The trial also showed the opposite fault. Iceberg takes a manifest once if a list names it twice, and the follower and its census both took it twice. And empty key metadata was taken for encryption.
+False bounds and partition summaries still decide a plan, since nothing short of reading every file could do without them.
+
 ## Merged manifests
 
 The counts were believed for a reason: every hundredth append merges up to 240,000 entries, and [reading both sides](following-a-table.md) had cost 8.3 s at p99.

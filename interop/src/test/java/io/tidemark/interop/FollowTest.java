@@ -41,11 +41,14 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -75,6 +78,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each kind of change to an Iceberg table, with Iceberg's own reader as the judge. */
@@ -1511,6 +1515,41 @@ class FollowTest {
         await().ignoreExceptions()
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> cluster.scan(name).size() == 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"list, true", "rows, true", "deletes, true", "size, true", "size, false", "twice, true", "twice, false"
+    })
+    void aPlanAndAScanAgreeWhateverAWriterHasCounted(String claim, boolean withDeletes) throws IOException {
+        create(2);
+        DataFile first = append(0, 2, "north");
+        follow();
+        if (withDeletes) {
+            source.newRowDelta()
+                    .addDeletes(FileMetadata.deleteFileBuilder(source.spec())
+                            .copy(files.positionDeletes(Map.of(first, List.of(0))))
+                            .withRecordCount(claim.equals("deletes") ? 0 : 1)
+                            .build())
+                    .commit();
+        }
+        DataFile second = files.data(rows(2, 4, "north"));
+        DataFiles.Builder entry = DataFiles.builder(source.spec()).copy(second);
+        AppendFiles append = source.newFastAppend();
+        switch (claim) {
+            case "list" -> append.appendManifest(SourceClaimsTest.manifestListedAs(source, 0, second));
+            case "twice" -> {
+                ManifestFile manifest = SourceClaimsTest.manifestListedAs(source, 1, second);
+                append.appendManifest(manifest).appendManifest(manifest);
+            }
+            case "rows" -> append.appendFile(entry.withRecordCount(0).build());
+            case "size" -> append.appendFile(entry.withFileSizeInBytes(0).build());
+            default -> append.appendFile(second);
+        }
+        append.commit();
+        List<List<String>> scanned = cluster.scan(name);
+        assertThat(scanned).hasSize(withDeletes ? 3 : 4).doesNotHaveDuplicates();
+        assertThat(index("id").verify().exact()).isTrue();
+        assertThat(rowsServed(Expressions.notEqual("id", 7))).containsExactlyInAnyOrderElementsOf(scanned);
     }
 
     @ParameterizedTest

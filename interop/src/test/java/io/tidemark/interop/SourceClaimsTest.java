@@ -44,6 +44,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -215,6 +216,19 @@ class SourceClaimsTest {
                 .commit();
         assertThat(ids()).containsExactly(1, 6, 7);
         assertThat(verify().exact()).isTrue();
+    }
+
+    @Test
+    void emptyKeyMetadataIsNoEncryption() {
+        create(2);
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .copy(data(1))
+                        .withEncryptionKeyMetadata(ByteBuffer.allocate(0))
+                        .build())
+                .commit();
+        follow();
+        assertThat(ids()).containsExactly(1);
     }
 
     @Test
@@ -502,20 +516,23 @@ class SourceClaimsTest {
         return (file.equalityFieldIds() == null ? entry : entry.ofEqualityDeletes(1)).build();
     }
 
-    /** One manifest, of which the list says that it adds this many files. */
     private void appendListedAs(int count, DataFile... added) throws IOException {
+        source.newFastAppend()
+                .appendManifest(manifestListedAs(source, count, added))
+                .commit();
+    }
+
+    /** One manifest, of which the list will say that it adds this many files. */
+    static ManifestFile manifestListedAs(Table source, int count, DataFile... added) throws IOException {
         ManifestWriter<DataFile> writer = ManifestFiles.write(
                 2, source.spec(), source.io().newOutputFile(source.location() + "/metadata/claimed.avro"), null);
         try (writer) {
             List.of(added).forEach(writer::add);
         }
-        ManifestFile written = writer.toManifestFile();
-        source.newFastAppend()
-                .appendManifest(altered(
-                        ManifestFile.class,
-                        written,
-                        (method, result) -> method.equals("addedFilesCount") ? count : result))
-                .commit();
+        return altered(
+                ManifestFile.class,
+                writer.toManifestFile(),
+                (method, result) -> method.equals("addedFilesCount") ? count : result);
     }
 
     private Verification verify() {

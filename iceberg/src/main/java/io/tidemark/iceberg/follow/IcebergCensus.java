@@ -7,23 +7,19 @@ import io.tidemark.iceberg.metadata.StoreFileIO;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.util.ContentFileUtil;
 
 /**
  * Plans a whole snapshot as Iceberg's specification says. It is the follower's second opinion, so it reads the manifests and
@@ -32,18 +28,8 @@ import org.apache.iceberg.util.ContentFileUtil;
 final class IcebergCensus {
     private static final int PARALLEL_READS = 8;
 
-    private record Deletes(long sequence, boolean byPosition, SourceFile file) {
-        boolean reaches(long dataSequence) {
-            return byPosition ? dataSequence <= sequence : dataSequence < sequence;
-        }
-    }
-
     private final Manifests manifests;
     private final Scheduler scheduler;
-    private final List<SourceFile> deletes = new ArrayList<>();
-    private final Map<String, List<Deletes>> byPath = new HashMap<>();
-    private final Map<String, List<Deletes>> byPartition = new HashMap<>();
-    private final List<Deletes> global = new ArrayList<>();
 
     IcebergCensus(Manifests manifests, Scheduler scheduler) {
         this.manifests = manifests;
@@ -54,13 +40,18 @@ final class IcebergCensus {
     Census take(Snapshot snapshot, int share, int shares) {
         StoreFileIO io = manifests.io();
         Map<Integer, PartitionSpec> specs = manifests.layout().specs();
-        scheduler
+        List<DeleteFile> deletes = scheduler
                 .map(
-                        snapshot.deleteManifests(io),
+                        snapshot.deleteManifests(io).stream().distinct().toList(),
                         PARALLEL_READS,
                         manifest -> every(ManifestFiles.readDeleteManifest(manifest, io, specs), 0, 1))
-                .forEach(files -> files.forEach(this::place));
-        List<ManifestFile> all = snapshot.dataManifests(io);
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        Map<DeleteFile, SourceFile> described = new IdentityHashMap<>();
+        deletes.forEach(file -> described.put(file, manifests.describe(file)));
+        DeleteScopes scopes = new DeleteScopes(specs, deletes);
+        List<ManifestFile> all = snapshot.dataManifests(io).stream().distinct().toList();
         int groups = Math.clamp(all.size(), 1, shares);
         int group = share % groups;
         int splits = Math.ceilDiv(shares - group, groups);
@@ -82,32 +73,12 @@ final class IcebergCensus {
                 entries.put(data.getLast(), file);
             }
         }
-        return new Census(data, deletes, file -> deletesOf(Objects.requireNonNull(entries.get(file))));
-    }
-
-    private void place(DeleteFile file) {
-        boolean byPosition = file.content() == FileContent.POSITION_DELETES;
-        List<Deletes> scope;
-        if (byPosition && ContentFileUtil.referencedDataFileLocation(file) instanceof String path) {
-            scope = byPath.computeIfAbsent(path, _ -> new ArrayList<>());
-        } else if (!byPosition
-                && Objects.requireNonNull(manifests.layout().specs().get(file.specId()))
-                        .isUnpartitioned()) {
-            scope = global;
-        } else {
-            scope = byPartition.computeIfAbsent(manifests.partitionOf(file), _ -> new ArrayList<>());
-        }
-        deletes.add(manifests.describe(file));
-        scope.add(new Deletes(Manifests.sequenceOf(file), byPosition, deletes.getLast()));
-    }
-
-    private List<SourceFile> deletesOf(DataFile file) {
-        return Stream.of(byPath.get(file.location()), byPartition.get(manifests.partitionOf(file)), global)
-                .filter(Objects::nonNull)
-                .flatMap(List::stream)
-                .filter(some -> some.reaches(Manifests.sequenceOf(file)))
-                .map(Deletes::file)
-                .toList();
+        return new Census(
+                data,
+                deletes.stream().map(described::get).toList(),
+                file -> scopes.of(Objects.requireNonNull(entries.get(file))).stream()
+                        .map(described::get)
+                        .toList());
     }
 
     private static <F extends ContentFile<F>> List<F> every(CloseableIterable<F> reader, int first, int step) {

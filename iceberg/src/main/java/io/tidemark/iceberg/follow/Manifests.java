@@ -58,12 +58,14 @@ record Manifests(SourceLayout layout, StoreFileIO io) {
 
     private record ListKey(Listing origin) implements CacheKey {}
 
+    /** Like Iceberg's planner, it takes a manifest once however often it is listed. */
     List<SourcePart> of(String listing) {
         return listing.isEmpty()
                 ? List.of()
                 : Json.read(
                         "manifest list of the source",
                         () -> SnapshotParser.fromJson(listing).allManifests(io).stream()
+                                .distinct()
                                 .map(Manifests::describe)
                                 .toList());
     }
@@ -94,9 +96,10 @@ record Manifests(SourceLayout layout, StoreFileIO io) {
 
     SourceFile describe(ContentFile<?> file) {
         boolean vector = file.format() == FileFormat.PUFFIN && file.content() == FileContent.POSITION_DELETES;
-        if ((file.format() != FileFormat.PARQUET && !vector) || file.keyMetadata() != null) {
+        boolean encrypted = file.keyMetadata() != null && file.keyMetadata().hasRemaining();
+        if ((file.format() != FileFormat.PARQUET && !vector) || encrypted) {
             throw ErrorCode.INVALID.error("Cannot read " + file.location() + ": it is "
-                    + (file.keyMetadata() != null ? "encrypted" : file.format())
+                    + (encrypted ? "encrypted" : file.format())
                     + ". Only plain Parquet can be followed, so rewrite such files.");
         }
         PartitionSpec spec = specOf(file);
@@ -122,8 +125,12 @@ record Manifests(SourceLayout layout, StoreFileIO io) {
     }
 
     String partitionOf(ContentFile<?> file) {
+        return partitionOf(file, specOf(file));
+    }
+
+    static String partitionOf(ContentFile<?> file, PartitionSpec spec) {
         StringBuilder partition = new StringBuilder().append(file.specId());
-        int fields = specOf(file).fields().size();
+        int fields = spec.fields().size();
         for (int i = 0; i < fields; i++) {
             partition.append(valueOf(file, i) instanceof String text ? "/" + text.length() + ":" + text : "/");
         }

@@ -284,7 +284,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         if (first.size() <= FEW_FILES) {
             return first;
         }
-        long files = CachedManifests.filesOf(scan.snapshot(), sources.io())
+        long files = SourceManifests.filesOf(scan.snapshot(), sources.io())
                 / request.path("shares").asLong();
         planning.memory().accept(files * BYTES_PER_LISTED_FILE + Math.min(files, FILES_PER_PAGE) * BYTES_PER_SENT_FILE);
         return upTo.apply(Integer.MAX_VALUE);
@@ -328,13 +328,16 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
             Expression filter,
             Predicate<Planned> mayMatch,
             int most) {
-        CachedManifests cached = new CachedManifests(context, state.paths(), metadata, sources.io());
         TableScan filtered = scan.filter(filter);
+        SourceManifests manifests = new SourceManifests(context, state.paths(), metadata, sources.io(), filtered);
         if (request.hasNonNull("stats-fields")) {
             filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
-        } else if (scan.schema().schemaId() == metadata.currentSchemaId() && cached.canPlan(scan.snapshot())) {
-            return cached.filesFor(scan.snapshot(), filter, scan.isCaseSensitive())
-                    .map(file -> new Planned(file, List.of(), false))
+        } else if (scan.schema().schemaId() == metadata.currentSchemaId() && manifests.fitTheCache()) {
+            return manifests.planFromCache().filter(mayMatch).limit(most).toList();
+        }
+        if (manifests.wouldMisleadIceberg()) {
+            return manifests
+                    .plan(request.hasNonNull("stats-fields"))
                     .filter(mayMatch)
                     .limit(most)
                     .toList();
