@@ -1553,11 +1553,15 @@ class FollowTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"drop", "rename", "nested"})
+    @ValueSource(strings = {"drop", "rename", "nested", "case"})
     void anEarlierSnapshotIsNotReadByANameThatMeantAnotherColumn(String how) {
         create(2);
         append(0, 2, "north");
-        String column = how.equals("nested") ? "place" : "code";
+        String column = switch (how) {
+            case "nested" -> "place";
+            case "case" -> "Code";
+            default -> "code";
+        };
         if (how.equals("nested")) {
             source.updateSchema()
                     .addColumn(
@@ -1572,7 +1576,7 @@ class FollowTest {
         follow();
         long instant = cluster.client.table(name).info().instant();
         switch (how) {
-            case "drop" -> source.updateSchema().deleteColumn("code").commit();
+            case "drop", "case" -> source.updateSchema().deleteColumn("code").commit();
             case "rename" -> source.updateSchema().renameColumn("code", "old").commit();
             default -> source.updateSchema().deleteColumn("place.a").commit();
         }

@@ -10,15 +10,17 @@ import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.timeline.state.SourceSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A source's metadata file in the engine's terms. A snapshot's listing also says where the table lay and by which rules
@@ -112,27 +114,27 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
     private Set<String> namesReusedSince(org.apache.iceberg.Schema then) {
         return then.schemaId() == metadata.currentSchemaId()
                 ? Set.of()
-                : metadata.schema().columns().stream()
-                        .filter(column -> meantAnother(column, then.asStruct().field(column.name()), then))
+                : reused(metadata.schema().columns(), then.columns(), then)
                         .map(NestedField::name)
                         .collect(Collectors.toSet());
     }
 
-    private static boolean meantAnother(
-            NestedField now, @Nullable NestedField namesake, org.apache.iceberg.Schema then) {
-        if (namesake != null && namesake.fieldId() != now.fieldId()) {
-            return true;
-        }
-        return now.type().isNestedType()
-                && then.findType(now.fieldId()) instanceof Type.NestedType before
-                && now.type().asNestedType().fields().stream()
-                        .anyMatch(field -> meantAnother(
-                                field,
-                                before.fields().stream()
-                                        .filter(old -> old.name().equals(field.name()))
-                                        .findFirst()
-                                        .orElse(null),
-                                then));
+    /** Those of one level's fields whose name, or that of a field in them, meant another one in that schema. */
+    private static Stream<NestedField> reused(
+            List<NestedField> now, List<NestedField> before, org.apache.iceberg.Schema then) {
+        Set<String> names = now.stream().map(NestedField::name).collect(Collectors.toSet());
+        Map<String, Integer> ids = before.stream().collect(Collectors.toMap(NestedField::name, NestedField::fieldId));
+        // SQL engines ignore case, so a name that has gone may have come back in another.
+        Map<String, Integer> gone = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        before.stream().filter(old -> !names.contains(old.name())).forEach(old -> gone.put(old.name(), old.fieldId()));
+        return now.stream()
+                .filter(field -> (ids.getOrDefault(field.name(), gone.get(field.name())) instanceof Integer id
+                                && id != field.fieldId())
+                        || (field.type() instanceof Type.NestedType nested
+                                && then.findType(field.fieldId()) instanceof Type.NestedType earlier
+                                && reused(nested.fields(), earlier.fields(), then)
+                                        .findAny()
+                                        .isPresent()));
     }
 
     private static JsonNode listingOf(SourceSnapshot snapshot) {
