@@ -48,4 +48,14 @@ These are single runs on five cores of a busy machine, which nodes, MinIO and wr
 
 - With 1,200 files [no take-in ended](throttling-failed-a-build.md) under the limit on requests.
 - Equality deletes cost a read of the key column, 0.5% of the table, at the take-in and in each round until the key index is ready. So a followed table with them cannot stay under 1% unless the build and the deletes share one pass.
-- After 40 s of upserts the follower needed 124 s more to catch up, and refused fresh reads meanwhile.
+- After 40 s of upserts the follower needed 124 s more to catch up, and refused fresh reads meanwhile. Once workers probed the key index for the deletes (9f9d6ac9), that was 5 s, and a fresh lookup took 9 s.
+
+## The full size
+
+[The manual](../docs/performance/customer.md) has the figures and the machine, for 7a6bc303 with the seeds 9201 to 9203. All runs together had 22 minutes, which was too few: only one of the three at full size ended.
+
+- The import under ingest took 266 s in all, of which the job was 59 s. Making the table takes about a minute, and most of the rest is the checks. The second was stopped after 210 s, 70 s after its writers.
+- The followed run was stopped after 360 s. Its indexes were ready at 157 s, its writers had stopped at 204 s, and both first lookups failed, since the table could not catch up. The kept output does not show whether it caught up later.
+- The same builds took 16 s on the followed table and about 50 s on the imported one, with three or four of 18 cores busy. The throttles that protect commits are the likely cause, since a followed table's commits start none. No run isolated that.
+- The host kept the machine's cores waiting for 3,020 s in the first turn of 680 s, and for 283 s in the second of 257 s.
+- 0.4.0 ended each import of 12 files with "Cannot tell whether the commit happened", so there is no build of it to compare.
