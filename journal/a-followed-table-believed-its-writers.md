@@ -77,3 +77,10 @@ A later compaction can heal the latest snapshot and leave earlier ones wrong.
 | **Compare from the newest back, for 10 minutes of work, and expire the rest** | Chosen. A small table keeps everything, and a large busy one loses time travel to before the upgrade. |
 
 A 0.4.0 worker may still take a task until the level is 4, so only a comparison at that level is recorded.
+
+## The census repeated itself on a small cluster
+
+Seed 1633 failed because `verify` never answered within a client's 20 s. The census was cut into a share for each task's worth of rows, and the shares went one at a time through the only worker.
+Each share reads the list and every delete file again, which took about 0.9 s there, whatever its rows. A small cluster would have paid that up to 256 times.
+Now there are as many shares as can run at once, and more only if one would have over 16 tasks' worth of rows. The seed ran 589 shares before it failed, and now runs 2.
+One share for each slot, whatever its size, would be shorter still, but on a large table it would hold a slot for hours.

@@ -44,6 +44,8 @@ public final class SourceComparison {
     private static final int FILES_PER_SHARE = 20_000;
     /** Each share reads the whole list of delete files. */
     private static final int MOST_SHARES_FOR_DELETES = 256;
+    /** Shares that must wait for each other only repeat that reading, so they are larger than other tasks. */
+    private static final int TASKS_OF_ROWS_PER_SHARE = 16;
 
     private static final int VECTORS_AT_ONCE = 256;
     private static final int MOST_PROBLEMS = 20;
@@ -237,15 +239,17 @@ public final class SourceComparison {
                 : state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
                         .mapToLong(DataFile::rows)
                         .sum();
+        int atOnce = Math.max(1, workers.board().slots() / SLOTS_PER_TASK);
+        long tasksOfRows = rowsWithDeletes / node.settings().taskRows();
+        long sharesOfRows = Math.max(Math.min(tasksOfRows, atOnce), tasksOfRows / TASKS_OF_ROWS_PER_SHARE);
         int shares = Math.max(
                 Math.ceilDiv(state.files().live().files(), FILES_PER_SHARE),
-                Math.clamp(rowsWithDeletes / node.settings().taskRows(), 1, MOST_SHARES_FOR_DELETES));
+                Math.clamp(sharesOfRows, 1, MOST_SHARES_FOR_DELETES));
         String layout = head.layout(spelled);
         List<TakeCensus> tasks = IntStream.range(0, shares)
                 .mapToObj(share -> new TakeCensus(layout, head.schema(), snapshot.listing(), share, shares, depth))
                 .toList();
-        for (List<TakeCensus> some :
-                Groups.ofSize(tasks, Math.max(1, workers.board().slots() / SLOTS_PER_TASK))) {
+        for (List<TakeCensus> some : Groups.ofSize(tasks, atOnce)) {
             (hasWorkers()
                             ? workers.runAll(some, new TaskGroup(Lane.UPKEEP), () -> false).stream()
                             : some.stream().map(task -> task.run(node)))
