@@ -84,3 +84,9 @@ Seed 1633 failed because `verify` never answered within a client's 20 s. The cen
 Each share reads the list and every delete file again, which took about 0.9 s there, whatever its rows. A small cluster would have paid that up to 256 times.
 Now there are as many shares as can run at once, and more only if one would have over 16 tasks' worth of rows. The seed ran 589 shares before it failed, and now runs 2.
 One share for each slot, whatever its size, would be shorter still, but on a large table it would hold a slot for hours.
+
+## A seed that blamed the follower wrongly
+
+Seed 3554 reported an extra row. The step that tests mending forges the current snapshot under its own id, and took a table that held that id for one at rest.
+After a rollback the follower held it, and still had turns to follow from an earlier look. It recorded the snapshot as it had been, and the model judged that instant by the forged rows.
+The step now waits for a whole run of the follower first. What it demands afterwards is unchanged.

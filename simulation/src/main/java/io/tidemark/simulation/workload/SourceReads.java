@@ -92,6 +92,7 @@ final class SourceReads {
 
     /** For a table that has caught up. A verification must notice a difference, and the table must then be mended. */
     void awaitMending(SourceWriter writer) {
+        awaitEveryTurn();
         TableState before = cluster.oracle().state();
         Optional<Index> index =
                 before.indexes().values().stream().filter(Index::ready).findFirst();
@@ -132,6 +133,24 @@ final class SourceReads {
                             || Objects.requireNonNull(now.following()).comparedAt() == 0,
                     () -> "An instant that differs from the source is still served");
             return now.header().dropped() || (mended && now.horizon() > wrong) ? List.of() : List.of("wrong");
+        });
+    }
+
+    /** After a rollback the table can hold the current snapshot and yet have turns to follow, from a look that came earlier. */
+    private void awaitEveryTurn() {
+        client.awaitNone("A follower with turns to follow stays", () -> {
+            cluster.machines().forEach(Machine::restart);
+            try {
+                return cluster.oracle().state().header().dropped()
+                                || Client.succeeds(() -> client.execute(new FollowCommand.CatchUp()))
+                        ? List.of()
+                        : List.of("behind");
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.REFUSED) {
+                    throw e;
+                }
+                return List.of("behind");
+            }
         });
     }
 
