@@ -58,3 +58,8 @@ A server whose notes name a table of a store that has no era knows that the stor
 **Left.** If the first server to start has lost its `--dir` too, that restore needs `tidemark restored`. A cluster that is held at level 3 uses instants again.
 
 **Tests.** `ErasTest` and `SetbackTest`. Each simulated run may end with two restores of one backup (`Setbacks`), and five mutations remove the rules.
+
+## Servers that started together joined two eras
+
+Seed 11495 found it. A server listed record 1 and was slow to read it. Meanwhile another wrote record 2 and tidied 1 away, and a third, which had seen an empty store, wrote 1 again with an era of its own. The first then read that one.
+A record now counts only if a second listing shows none after it, which costs two more listings at a server's start. Never deleting a record would also work, but each start writes one. Test: `ErasTest`.

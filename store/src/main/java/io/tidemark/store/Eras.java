@@ -34,6 +34,8 @@ public final class Eras {
 
     record Entry(Era era, String canary, String arrival) {}
 
+    private record Latest(List<ObjectInfo> listed, Optional<Entry> entry) {}
+
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final NumberedRecords<Entry> records;
@@ -63,8 +65,9 @@ public final class Eras {
     }
 
     private Era settle(boolean declared, BooleanSupplier remembersAnEra) {
-        List<ObjectInfo> listed = records.list();
-        Optional<Entry> last = newestOf(listed);
+        Latest latest = latest();
+        List<ObjectInfo> listed = latest.listed();
+        Optional<Entry> last = latest.entry();
         if (!declared && last.filter(this::isUntouched).isPresent()) {
             try {
                 return append(listed, last.get().era());
@@ -103,11 +106,12 @@ public final class Eras {
         String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName();
         store.put(canary, new Envelope("TMCA", 1).seal(new byte[0]));
         store.arrivalOf(canary).ifPresent(arrival -> records.append(listed, new Entry(era, canary, arrival)));
-        List<ObjectInfo> now = records.list();
+        Latest latest = latest();
+        List<ObjectInfo> now = latest.listed();
         if (records.numberOf(now) <= records.numberOf(listed)) {
             throw new MissingObjectException(store.uriOf(canary));
         }
-        Optional<Entry> newest = newestOf(now);
+        Optional<Entry> newest = latest.entry();
         newest.ifPresent(entry -> tidy(now, entry));
         return newest.map(Entry::era).orElseGet(this::join);
     }
@@ -120,6 +124,18 @@ public final class Eras {
                 .map(ObjectInfo::location)
                 .filter(canary -> canary.compareTo(later) < 0 && !canary.equals(newest.canary()))
                 .toList());
+    }
+
+    /** A slow server can write a number again once that has been tidied away, so a record counts only if none came after it. */
+    private Latest latest() {
+        for (List<ObjectInfo> listed = records.list(); ; ) {
+            Optional<Entry> entry = newestOf(listed);
+            List<ObjectInfo> again = records.list();
+            if (records.numberOf(again) == records.numberOf(listed)) {
+                return new Latest(listed, entry);
+            }
+            listed = again;
+        }
     }
 
     /** Empty too if it is damaged, or was replaced just now. Beginning an era is always safe. */

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,28 @@ class ErasTest {
             assertThat(eras.join()).isEqualTo(next);
             last = next;
         }
+    }
+
+    @Test
+    void aRecordThatASlowServerWroteAgainIsNotBelieved() {
+        ObjectStore ofTheSlowServer = new MemoryStore();
+        new Eras(ofTheSlowServer, scheduler).join();
+        String first = ofTheSlowServer.list("layout/eras/", 1).getFirst().location();
+        List<Era> others = new ArrayList<>();
+        ObjectStore overtaken = new ForwardingStore(store) {
+            @Override
+            public byte[] get(String location) {
+                if (location.equals(first) && others.isEmpty()) {
+                    others.add(eras.join());
+                    store.putIfAbsent(first, ofTheSlowServer.get(first));
+                }
+                return super.get(location);
+            }
+        };
+
+        Era joined = new Eras(overtaken, scheduler).join();
+
+        assertThat(others).containsExactly(joined);
     }
 
     @Test
