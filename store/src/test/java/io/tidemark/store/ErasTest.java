@@ -53,7 +53,7 @@ class ErasTest {
     void aRecordThatASlowServerWroteAgainIsNotBelieved() {
         ObjectStore ofTheSlowServer = new MemoryStore();
         new Eras(ofTheSlowServer, scheduler).join();
-        String first = ofTheSlowServer.list("layout/eras/", 1).getFirst().location();
+        String first = ofTheSlowServer.list("layout/eras/", 1).get(0).location();
         List<Era> others = new ArrayList<>();
         ObjectStore overtaken = new ForwardingStore(store) {
             @Override
