@@ -146,7 +146,7 @@ final class SourceReads {
                         ? List.of()
                         : List.of("behind");
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.REFUSED) {
+                if (e.code() != ErrorCode.REFUSED && !e.getMessage().contains(Violation.PLANNED)) {
                     throw e;
                 }
                 return List.of("behind");

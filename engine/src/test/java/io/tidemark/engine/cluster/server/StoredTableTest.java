@@ -71,7 +71,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-6";
+    private static final String NEWEST = "format-7";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -106,13 +106,13 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", NEWEST})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6", NEWEST})
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", NEWEST})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", NEWEST})
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
