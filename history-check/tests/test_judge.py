@@ -132,6 +132,31 @@ class JudgeTest(unittest.TestCase):
         sample.doctor("prefix", rows(8, low, high) | {"stats": {"files_scanned": 0, "data_reads": 1}})
         self.assertIn(Promise.INDEX_ANSWERS, sample.verdict().violations)
 
+    def test_progress_may_fall_only_across_a_purge(self) -> None:
+        def falls_rightly(kind: str, purge: bool, seconds_after: float, code: int = 200, failure: str = "") -> bool:
+            sample = Sample()
+            sample.doctor("more progress", status("building", 1))
+            sample.add("purge", kind, {"purge": purge}, {"failure": failure}, {}, code)
+            sample.calls["purge"].start = sample.calls["progress"].start + seconds_after
+            sample.calls["purge"].end = sample.calls["purge"].start + 0.1
+            return Promise.DURABLE_PROGRESS not in sample.verdict().violations
+
+        self.assertTrue(falls_rightly("clean", True, 0.5))
+        self.assertTrue(falls_rightly("clean", True, -3, 0, "TimeoutError"))
+        self.assertFalse(falls_rightly("clean", True, -3))
+        self.assertFalse(falls_rightly("clean", True, 3))
+        self.assertFalse(falls_rightly("clean", False, 0.5))
+        self.assertFalse(falls_rightly("compact", True, 0.5))
+        self.assertFalse(falls_rightly("clean", True, 0.5, 0, "ConnectionRefusedError"))
+
+    def test_a_purge_with_no_answer_excuses_one_fall(self) -> None:
+        sample = Sample()
+        sample.doctor("more progress", status("building", 1))
+        sample.doctor("ready", status("ready", 0))
+        sample.add("purge", "clean", {"purge": True}, {"error": "unavailable"}, {}, 503)
+        sample.calls["purge"].start, sample.calls["purge"].end = 0, 0.1
+        self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+
     def test_an_unknown_commit_may_appear_whole(self) -> None:
         sample = Sample()
         sample.doctor("last scan", rows(13, A3, C1, HELD, DOUBT1, DOUBT2))

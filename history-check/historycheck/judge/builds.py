@@ -18,6 +18,7 @@ class Build:
     include: list[str]
     calls: list[Call]
     name_reused: float
+    purges: list[Call]
 
     def first_sent(self, kind: str) -> float:
         return min((call.start for call in self.calls if call.kind == kind), default=inf)
@@ -37,6 +38,7 @@ def gather_builds(calls: list[Call]) -> list[Build]:
     for call in calls:
         if "build" in call.note:
             by_build[call.note["build"]].append(call)
+    purges = [call for call in calls if call.kind == "clean" and call.request.get("purge") and _may_have_run(call)]
     builds = []
     name_reused: dict[str, float] = {}
     for _, own in sorted(by_build.items(), reverse=True):
@@ -44,13 +46,18 @@ def gather_builds(calls: list[Call]) -> list[Build]:
         name = creation.request["name"]
         reused = name_reused.get(name, inf)
         columns, include = creation.request["columns"], creation.request.get("include", [])
-        builds.append(Build(name, columns, include, [call for call in own if call.end < reused], reused))
+        builds.append(Build(name, columns, include, [call for call in own if call.end < reused], reused, purges))
         name_reused[name] = creation.start
     return builds
 
 
+def _may_have_run(call: Call) -> bool:
+    return call.ok or (call.unknown and "ConnectionRefused" not in call.reply.get("failure", ""))
+
+
 def judge_build(build: Build, verdict: Verdict) -> None:
     _judge_states(build, verdict)
+    _judge_progress(build, verdict)
     _judge_serving(build, verdict)
     for kind in ("create_index", "drop"):
         if first := next((call for call in build.calls if call.kind == kind), None):
@@ -73,7 +80,6 @@ def _judge_states(build: Build, verdict: Verdict) -> None:
     ended = min(
         (call for call in statuses if call.reply["state"] != "building"), key=lambda call: call.end, default=None
     )
-    progress = HighWater((call.reply["rows_done"], call) for call in statuses)
     final = Promise.STATES_ARE_FINAL
     for call in statuses:
         state = call.reply["state"]
@@ -88,11 +94,29 @@ def _judge_states(build: Build, verdict: Verdict) -> None:
             )
         else:
             verdict.require(final, call.kind != "abort" or state == "ready", call, "left the index building")
-            done, witness = progress.before(call.start)
-            rows = call.reply["rows_done"]
-            verdict.require(
-                Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
-            )
+
+
+def _judge_progress(build: Build, verdict: Verdict) -> None:
+    """Only a purge has rows sorted again. One with no answer may run at any later time, so it excuses a single fall."""
+    readings = sorted((call for call in build.statuses if call.reply["state"] != "failed"), key=lambda call: call.end)
+    purges = sorted(build.purges, key=lambda call: call.unknown)
+    counted = readings
+    progress = HighWater((call.reply["rows_done"], call) for call in counted)
+    for call in readings:
+        done, witness = progress.before(call.start)
+        rows = call.reply["rows_done"]
+        if rows < done:
+            last_higher = max(one.start for one in counted if one.end < call.start and one.reply["rows_done"] > rows)
+            between = (one for one in purges if one.start < call.end and (one.unknown or one.end > last_higher))
+            if purge := next(between, None):
+                if purge.unknown:
+                    purges.remove(purge)
+                counted = [one for one in readings if one is call or one.start > call.end]
+                progress = HighWater((one.reply["rows_done"], one) for one in counted)
+                continue
+        verdict.require(
+            Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
+        )
 
 
 def _judge_serving(build: Build, verdict: Verdict) -> None:
