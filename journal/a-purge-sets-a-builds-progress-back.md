@@ -8,6 +8,8 @@ The short runs in `bin/test` have retentions of 5 and 8 s and purge about every 
 | --- | --- |
 | Report the highest progress so far | The bar would stand still and hide real losses of progress. |
 | No purges in the short runs | It weakens the workload. |
-| **The judge excuses a fall only across a purge of that table** | A purge with no answer may run at any later time, so it excuses one fall. |
+| **The judge excuses a fall only across a purge of that table** | A purge with no answer may run up to two minutes late, but only once. |
 
 The judge does not also demand that a planned file had expired by then, since the record does not show the horizon at that moment.
+
+My first form was too lax, as a review showed with two made-up records. A purge with no answer never expired and excused a fall in every later build, and a slow low reading made the judge forget a quick high one that came after the purge. Both are now in the judge's own tests.

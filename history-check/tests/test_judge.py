@@ -144,17 +144,33 @@ class JudgeTest(unittest.TestCase):
         self.assertTrue(falls_rightly("clean", True, 0.5))
         self.assertTrue(falls_rightly("clean", True, -3, 0, "TimeoutError"))
         self.assertFalse(falls_rightly("clean", True, -3))
+        self.assertFalse(falls_rightly("clean", True, -1000, 0, "TimeoutError"))
         self.assertFalse(falls_rightly("clean", True, 3))
         self.assertFalse(falls_rightly("clean", False, 0.5))
         self.assertFalse(falls_rightly("compact", True, 0.5))
         self.assertFalse(falls_rightly("clean", True, 0.5, 0, "ConnectionRefusedError"))
 
-    def test_a_purge_with_no_answer_excuses_one_fall(self) -> None:
+    def test_a_purge_with_no_answer_runs_only_once(self) -> None:
         sample = Sample()
         sample.doctor("more progress", status("building", 1))
+        sample.add("later", "status", {}, status("building", 2), sample.calls["progress"].note)
+        sample.calls["later"].start = sample.calls["ready"].start - 0.4
+        sample.calls["later"].end = sample.calls["ready"].start - 0.3
         sample.doctor("ready", status("ready", 0))
         sample.add("purge", "clean", {"purge": True}, {"error": "unavailable"}, {}, 503)
         sample.calls["purge"].start, sample.calls["purge"].end = 0, 0.1
+        self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+
+    def test_a_reading_that_began_after_a_purge_still_counts_beside_a_slow_one(self) -> None:
+        sample = Sample()
+        sample.doctor("more progress", status("building", 1))
+        slow = sample.calls["more progress"]
+        sample.add("purge", "clean", {"purge": True}, {})
+        sample.calls["purge"].start, sample.calls["purge"].end = slow.start - 0.2, slow.start - 0.1
+        self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+        slow.end = slow.start + 3
+        sample.add("quick", "status", {}, status("building", 9), slow.note)
+        sample.calls["quick"].start, sample.calls["quick"].end = slow.start + 1, slow.start + 2
         self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
 
     def test_an_unknown_commit_may_appear_whole(self) -> None:

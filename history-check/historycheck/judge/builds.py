@@ -8,6 +8,18 @@ from ..record import Call
 from .order import HighWater
 from .verdict import Promise, Verdict
 
+_SECONDS_THAT_A_PURGE_MAY_BE_LATE = 120
+_SECONDS_TO_RESET_ALL_SEGMENTS = 5
+
+
+@dataclass
+class Purge:
+    """When it may have run. One with no answer is `placed` by the first fall of progress that it explains."""
+
+    start: float
+    end: float
+    placed: bool
+
 
 @dataclass
 class Build:
@@ -18,7 +30,7 @@ class Build:
     include: list[str]
     calls: list[Call]
     name_reused: float
-    purges: list[Call]
+    purges: list[Purge]
 
     def first_sent(self, kind: str) -> float:
         return min((call.start for call in self.calls if call.kind == kind), default=inf)
@@ -38,7 +50,11 @@ def gather_builds(calls: list[Call]) -> list[Build]:
     for call in calls:
         if "build" in call.note:
             by_build[call.note["build"]].append(call)
-    purges = [call for call in calls if call.kind == "clean" and call.request.get("purge") and _may_have_run(call)]
+    purges = [
+        Purge(call.start, call.end + (0 if call.ok else _SECONDS_THAT_A_PURGE_MAY_BE_LATE), call.ok)
+        for call in calls
+        if call.kind == "clean" and call.request.get("purge") and _may_have_run(call)
+    ]
     builds = []
     name_reused: dict[str, float] = {}
     for _, own in sorted(by_build.items(), reverse=True):
@@ -97,26 +113,33 @@ def _judge_states(build: Build, verdict: Verdict) -> None:
 
 
 def _judge_progress(build: Build, verdict: Verdict) -> None:
-    """Only a purge has rows sorted again. One with no answer may run at any later time, so it excuses a single fall."""
+    """Only a purge has rows sorted again."""
     readings = sorted((call for call in build.statuses if call.reply["state"] != "failed"), key=lambda call: call.end)
-    purges = sorted(build.purges, key=lambda call: call.unknown)
     counted = readings
     progress = HighWater((call.reply["rows_done"], call) for call in counted)
     for call in readings:
         done, witness = progress.before(call.start)
         rows = call.reply["rows_done"]
-        if rows < done:
-            last_higher = max(one.start for one in counted if one.end < call.start and one.reply["rows_done"] > rows)
-            between = (one for one in purges if one.start < call.end and (one.unknown or one.end > last_higher))
-            if purge := next(between, None):
-                if purge.unknown:
-                    purges.remove(purge)
-                counted = [one for one in readings if one is call or one.start > call.end]
-                progress = HighWater((one.reply["rows_done"], one) for one in counted)
-                continue
-        verdict.require(
-            Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
-        )
+        if rows < done and (purge := _purge_before(call, counted, build.purges)):
+            counted = [one for one in readings if one is call or one.start > min(call.end, purge.end)]
+            progress = HighWater((one.reply["rows_done"], one) for one in counted)
+        else:
+            verdict.require(
+                Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
+            )
+
+
+def _purge_before(low: Call, readings: list[Call], purges: list[Purge]) -> Purge | None:
+    """One that may have run between every higher reading and this one."""
+    higher = [one for one in readings if one.end < low.start and one.reply["rows_done"] > low.reply["rows_done"]]
+    if not higher or any(one.reply["state"] == "ready" for one in higher):
+        return None
+    since = max(one.start for one in higher)
+    between = (one for one in purges if one.start < low.end and one.end > since)
+    purge = max(between, key=lambda one: one.placed, default=None)
+    if purge and not purge.placed:
+        purge.start, purge.end, purge.placed = max(purge.start, since), low.end + _SECONDS_TO_RESET_ALL_SEGMENTS, True
+    return purge
 
 
 def _judge_serving(build: Build, verdict: Verdict) -> None:
