@@ -328,7 +328,12 @@ class ServerTest {
         first.execute(atArrival, setProperty("team", "parcels"));
         assertThat(first.table("t").indexes()).hasSize(1);
         assertThat(first.table("t").header().properties())
-                .containsOnlyKeys("owner", "team", SnapshotIds.DERIVED_FROM, InputRules.EXPECTED_PROPERTY);
+                .containsOnlyKeys(
+                        "owner",
+                        "team",
+                        SnapshotIds.DERIVED_FROM,
+                        InputRules.EXPECTED_PROPERTY,
+                        "tidemark.guessed-columns");
     }
 
     @Test
