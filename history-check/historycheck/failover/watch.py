@@ -79,7 +79,16 @@ class Watch:
             self._insist("create_index", {"name": INDEX, "columns": ["weight_grams"]})
             while not self._done.wait(0.3) and self._insist("status", {}).reply.get("state") == "building":
                 pass
-            self._insist("drop", {})
+            self._drop()
+
+    def _drop(self) -> None:
+        """The name is used again and again, so a drop must say what it has seen."""
+        deadline = now() + 60
+        while now() < deadline and (table := self._insist("table", {})).ok:
+            call = self._call("drop", {}, note={"seen": f"{table.reply['id']}:{table.reply['instant']}"})
+            if not call.unknown:
+                return
+            sleep_until(call.start + _PROBE_SECONDS)
 
     def _insist(self, kind: str, request: Json) -> Call:
         deadline = now() + 60
@@ -87,7 +96,15 @@ class Watch:
             sleep_until(call.start + _PROBE_SECONDS)
         return call
 
-    def _call(self, kind: str, request: Json, server: str = "", index: str = INDEX, timeout: float = 10) -> Call:
+    def _call(
+        self,
+        kind: str,
+        request: Json,
+        server: str = "",
+        index: str = INDEX,
+        timeout: float = 10,
+        note: Json | None = None,
+    ) -> Call:
         others = self._others
         server = server or others[next(self._numbers) % len(others)]
-        return self._api.call(kind, self._table, server, request, {"index": index}, timeout)
+        return self._api.call(kind, self._table, server, request, {"index": index} | (note or {}), timeout)

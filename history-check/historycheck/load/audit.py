@@ -13,7 +13,7 @@ def audit(builder: Builder, lull_seconds: float) -> None:
 
     aborted = builder.create(max_rows_per_second=1)
     _look_up_everywhere(builder, aborted, quiet=False)
-    builder.insist("abort", {}, aborted.note())
+    builder.abort(aborted)
     _look_up_everywhere(builder, aborted, quiet=False)
     builder.insist("status", {}, aborted.note())
     builder.drop(aborted)

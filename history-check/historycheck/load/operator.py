@@ -47,6 +47,9 @@ class Builder(Client):
         self.session.indexes.append(index)
         return index
 
+    def abort(self, index: Index) -> None:
+        self._change("abort", {}, index)
+
     def drop(self, index: Index) -> None:
         """The name is used again for other columns, unless a request for it may still be on its way."""
         self.indexes.remove(index)
@@ -71,7 +74,7 @@ class Builder(Client):
             if poll == action_poll and action == "drop":
                 break
             if poll == action_poll and action == "abort":
-                self._change("abort", {}, index)
+                self.abort(index)
             if limit and poll in range(2, 40, 3):
                 self._change("limit", {"max_rows_per_second": limit + poll}, index)
             if poll == 40:
