@@ -100,6 +100,15 @@ DOCTORED: dict[str, tuple[str, Json, int, Promise]] = {
 }
 
 
+def fall_after_an_expiry() -> Sample:
+    sample = Sample()
+    sample.doctor("more progress", status("building", 1))
+    for call in sample.calls.values():
+        if call.start > sample.calls["progress"].end and call.reply.get("oldest_instant") == 1:
+            call.reply["oldest_instant"] = 2
+    return sample
+
+
 class JudgeTest(unittest.TestCase):
     def assert_passes(self, sample: Sample) -> None:
         verdict = sample.verdict()
@@ -134,9 +143,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_progress_may_fall_only_across_a_purge(self) -> None:
         def falls_rightly(kind: str, purge: bool, seconds_after: float, code: int = 200, failure: str = "") -> bool:
-            sample = Sample()
-            sample.doctor("more progress", status("building", 1))
-            sample.add("purge", kind, {"purge": purge}, {"failure": failure}, {}, code)
+            sample = fall_after_an_expiry()
+            reply = {"failure": failure, "instant": 4, "oldest_instant": 2}
+            sample.add("purge", kind, {"purge": purge}, reply, {}, code)
             sample.calls["purge"].start = sample.calls["progress"].start + seconds_after
             sample.calls["purge"].end = sample.calls["purge"].start + 0.1
             return Promise.DURABLE_PROGRESS not in sample.verdict().violations
@@ -150,22 +159,34 @@ class JudgeTest(unittest.TestCase):
         self.assertFalse(falls_rightly("compact", True, 0.5))
         self.assertFalse(falls_rightly("clean", True, 0.5, 0, "ConnectionRefusedError"))
 
-    def test_a_purge_with_no_answer_runs_only_once(self) -> None:
-        sample = Sample()
-        sample.doctor("more progress", status("building", 1))
-        sample.add("later", "status", {}, status("building", 2), sample.calls["progress"].note)
-        sample.calls["later"].start = sample.calls["ready"].start - 0.4
-        sample.calls["later"].end = sample.calls["ready"].start - 0.3
-        sample.doctor("ready", status("ready", 0))
-        sample.add("purge", "clean", {"purge": True}, {"error": "unavailable"}, {}, 503)
-        sample.calls["purge"].start, sample.calls["purge"].end = 0, 0.1
-        self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+    def test_a_purge_explains_no_fall_if_nothing_has_expired(self) -> None:
+        for code, reply in ((200, {"instant": 4, "oldest_instant": 1}), (503, {"error": "unavailable"})):
+            sample = fall_after_an_expiry()
+            low = sample.calls["more progress"]
+            sample.add("purge", "clean", {"purge": True}, reply, {}, code)
+            sample.calls["purge"].start, sample.calls["purge"].end = low.start - 0.2, low.start - 0.1
+            if code != 200:
+                self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+                sample.add("later", "clean", {}, {"instant": 4, "oldest_instant": 1})
+                sample.calls["later"].start, sample.calls["later"].end = low.end + 0.1, low.end + 0.2
+            self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+
+    def test_a_purge_runs_only_once(self) -> None:
+        for code, reply in ((200, {"instant": 4, "oldest_instant": 2}), (503, {"error": "unavailable"})):
+            sample = fall_after_an_expiry()
+            sample.add("later", "status", {}, status("building", 2), sample.calls["progress"].note)
+            sample.calls["later"].start = sample.calls["ready"].start - 0.4
+            sample.calls["later"].end = sample.calls["ready"].start - 0.3
+            sample.add("purge", "clean", {"purge": True}, reply, {}, code)
+            sample.calls["purge"].start = 0
+            self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+            sample.doctor("ready", status("ready", 0))
+            self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
 
     def test_a_reading_that_began_after_a_purge_still_counts_beside_a_slow_one(self) -> None:
-        sample = Sample()
-        sample.doctor("more progress", status("building", 1))
+        sample = fall_after_an_expiry()
         slow = sample.calls["more progress"]
-        sample.add("purge", "clean", {"purge": True}, {})
+        sample.add("purge", "clean", {"purge": True}, {"instant": 4, "oldest_instant": 2})
         sample.calls["purge"].start, sample.calls["purge"].end = slow.start - 0.2, slow.start - 0.1
         self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
         slow.end = slow.start + 3
