@@ -32,6 +32,24 @@ That passes over a manifest listed with no files, and under a filter over an ent
 The trial also showed the opposite fault. Iceberg takes a manifest once if a list names it twice, and the follower and its census both took it twice. And empty key metadata was taken for encryption.
 False bounds and partition summaries still decide a plan, since nothing short of reading every file could do without them.
 
+## Sources that break the rules
+
+**Position deletes with the sequence number 0.** By the specification they apply to data of number 0, and the follower applied them. Iceberg Java's planner drops them, so a plan had rows that a scan lacked.
+Making the plan follow the specification would disagree with Spark on the source, and making the scan follow Java would bring deleted rows back. So both refuse such a file, and only where it would apply.
+
+**A manifest that is overwritten in place.** The follower had read the old bytes, and a plan read the new. The census would mend that, but it does not run on a table that stays as it is, and a server's cached manifests outlived the mending.
+
+| Option | Verdict |
+| --- | --- |
+| Look at every manifest for each read or plan | A request for each manifest, where the budget is none. |
+| Record each manifest's checksum when it is followed | Exact, but state for each manifest, and a scan still could not notice. |
+| Compare a manifest's time with its commit's | Every restored or copied table looks overwritten, and stores give us no times. |
+| **Take signs from the bytes that a plan reads anyway, and let a census decide** | Chosen. The signs are a checksum that this server has seen change, a length or a total of files unlike the list's, and on a small table a file that the table lacks. |
+
+The plan then fails until the table is mended. A writer whose lengths are always wrong costs one census on each server, after which they are no sign.
+My first version failed only the first plan: the second found the new manifest in the cache, read nothing, and so saw nothing. The doubt is now kept until a comparison ends it.
+A scan alone still gives the snapshot as it was committed, until a plan, `verify` or the next census notices.
+
 ## Merged manifests
 
 The counts were believed for a reason: every hundredth append merges up to 240,000 entries, and [reading both sides](following-a-table.md) had cost 8.3 s at p99.

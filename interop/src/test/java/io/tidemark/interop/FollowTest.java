@@ -49,6 +49,7 @@ import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -1550,6 +1551,53 @@ class FollowTest {
         assertThat(scanned).hasSize(withDeletes ? 3 : 4).doesNotHaveDuplicates();
         assertThat(index("id").verify().exact()).isTrue();
         assertThat(rowsServed(Expressions.notEqual("id", 7))).containsExactlyInAnyOrderElementsOf(scanned);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2", "false, 0"})
+    void aPlanAndAScanAgreeAfterAManifestWasOverwritten(boolean withDeletes, int entries) throws IOException {
+        create(2);
+        DataFile first = append(0, 2, "north");
+        append(2, 4, "north");
+        String manifest =
+                source.currentSnapshot().dataManifests(source.io()).getFirst().path();
+        follow();
+        if (withDeletes) {
+            upsert(first, 1);
+            check();
+            assertThat(rowsServed(Expressions.alwaysTrue())).hasSize(4);
+        }
+        try (var writer = ManifestFiles.write(2, source.spec(), source.io().newOutputFile(manifest + ".avro"), null)) {
+            IntStream.range(10, 10 + entries).forEach(id -> writer.add(files.data(rows(id, id + 1, "north"))));
+        }
+        Files.move(Path.of(manifest + ".avro"), Path.of(manifest), StandardCopyOption.REPLACE_EXISTING);
+
+        List<List<String>> planned = await().ignoreExceptionsMatching(
+                        e -> e.getMessage().contains("overwritten a manifest"))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> rowsServed(Expressions.alwaysTrue()), _ -> true);
+        assertThat(planned).hasSize(2 + entries).containsExactlyInAnyOrderElementsOf(cluster.scan(name));
+        check();
+    }
+
+    @Test
+    void deletesWithTheSequenceNumberZeroAreRefusedByPlansAndScans() throws IOException {
+        create(1);
+        DataFile first = append(0, 2, "north");
+        source.updateProperties().set("format-version", "2").commit();
+        DeleteFile sound = files.positionDeletes(Map.of(first, List.of(0)));
+        DeleteFile odd = files.positionDeletes(Map.of(first, List.of(0)));
+        source.newRowDelta().addDeletes(sound).commit();
+        follow();
+        source.newRewrite().deleteFile(sound).addFile(odd, 0).commit();
+        assertFails(ErrorCode.NOT_READY, "sequence number 0", () -> cluster.scan(name));
+        assertThatThrownBy(() -> rowsServed(Expressions.alwaysTrue())).hasMessageContaining("sequence number 0");
+
+        source.newRewrite().deleteFile(odd).commit();
+        await().ignoreExceptions()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> cluster.scan(name).size() == 2);
+        assertThat(rowsServed(Expressions.alwaysTrue())).hasSize(2);
     }
 
     @ParameterizedTest

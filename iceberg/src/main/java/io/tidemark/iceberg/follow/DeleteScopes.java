@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.follow;
 
+import io.tidemark.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,9 +32,18 @@ public final class DeleteScopes {
                 .filter(Objects::nonNull)
                 .flatMap(List::stream)
                 .filter(deletes -> isByPosition(deletes)
-                        ? sequence <= Manifests.sequenceOf(deletes)
+                        ? reaches(deletes.location(), Manifests.sequenceOf(deletes), sequence)
                         : sequence < Manifests.sequenceOf(deletes))
                 .toList();
+    }
+
+    /** For position deletes. Iceberg Java ignores those that have the number 0 and PyIceberg does not, so no answer is right. */
+    static boolean reaches(String deleteFile, long sequence, long dataSequence) {
+        if (sequence == 0 && dataSequence == 0) {
+            throw ErrorCode.INVALID.error("Cannot apply " + deleteFile + ": it has the sequence number 0, so Iceberg's"
+                    + " readers disagree on whether it counts. Remove it, or commit it again with a higher number.");
+        }
+        return dataSequence <= sequence;
     }
 
     private List<DeleteFile> scopeOf(DeleteFile file) {

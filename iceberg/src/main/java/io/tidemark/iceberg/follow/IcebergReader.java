@@ -86,10 +86,8 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
         if (!deletes.deletesByPosition()) {
             return data.sequence() < sequence && (samePartition || deletes.deletesEverywhere());
         }
-        return data.sequence() <= sequence
-                && (deletes.referenced() instanceof String name
-                        ? name.equals(data.nameOf(dataLocation))
-                        : samePartition);
+        return (deletes.referenced() instanceof String name ? name.equals(data.nameOf(dataLocation)) : samePartition)
+                && DeleteScopes.reaches(deletes.location(), sequence, data.sequence());
     }
 
     @Override

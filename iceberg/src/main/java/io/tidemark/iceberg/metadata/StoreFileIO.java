@@ -8,6 +8,7 @@ import io.tidemark.store.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,11 +26,22 @@ public final class StoreFileIO implements FileIO {
 
     private final transient ObjectStore store;
     private final transient UnaryOperator<String> guard;
+    private final transient BiConsumer<String, byte[]> watcher;
 
     /** The guard takes an Iceberg path, and returns its location in the store or throws. */
     public StoreFileIO(ObjectStore store, UnaryOperator<String> guard) {
+        this(store, guard, (_, _) -> {});
+    }
+
+    private StoreFileIO(ObjectStore store, UnaryOperator<String> guard, BiConsumer<String, byte[]> watcher) {
         this.store = store;
         this.guard = guard;
+        this.watcher = watcher;
+    }
+
+    /** The watcher gets the path and the bytes of each file that Iceberg opens. */
+    public StoreFileIO watchedBy(BiConsumer<String, byte[]> other) {
+        return new StoreFileIO(store, guard, other);
     }
 
     public String locate(String path) {
@@ -116,7 +128,9 @@ public final class StoreFileIO implements FileIO {
 
     @Override
     public InputFile newInputFile(String path) {
-        return new InMemoryInputFile(path, store.get(locate(path)));
+        byte[] bytes = store.get(locate(path));
+        watcher.accept(path, bytes);
+        return new InMemoryInputFile(path, bytes);
     }
 
     @Override

@@ -5,10 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.part.Part;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -204,7 +207,9 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         boolean caseSensitive = request.path("case-sensitive").asBoolean(true);
         Expression sent = new PlanRequest(request).expression();
         Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
-        TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean())
+        OverwrittenManifests overwritten =
+                new OverwrittenManifests(planning.context().cache(), server.source(state), state, sources.io());
+        TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean(), overwritten.io())
                 .caseSensitive(caseSensitive);
         SourceFilter meant = new SourceFilter(
                 metadata,
@@ -232,13 +237,14 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read(
                 "plan request",
                 () -> ofSource(
-                        planning.context(),
+                        overwritten.io(),
                         request,
                         scan,
                         Expressions.and(meant.forPruning(certain), more),
                         mayMatch,
                         most));
         List<Planned> tasks = withRoom(request, scan, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
+        overwritten.refuse(scan.snapshot(), tasks.stream().map(Planned::file).toList());
         SourceZeros zeros = new SourceZeros(
                 new DroppedZeros(planning.context(), planning.dialect(), forZeros(request)),
                 sources,
@@ -322,14 +328,14 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     }
 
     private List<Planned> ofSource(
-            NodeContext context,
+            StoreFileIO io,
             JsonNode request,
             TableScan scan,
             Expression filter,
             Predicate<Planned> mayMatch,
             int most) {
         TableScan filtered = scan.filter(filter);
-        SourceManifests manifests = new SourceManifests(context, state.paths(), metadata, sources.io(), filtered);
+        SourceManifests manifests = new SourceManifests(planning.context(), state, metadata, io, filtered);
         if (request.hasNonNull("stats-fields")) {
             filtered = filtered.includeColumnStats(JsonUtil.getStringList("stats-fields", request));
         } else if (scan.schema().schemaId() == metadata.currentSchemaId() && manifests.fitTheCache()) {
@@ -354,7 +360,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     }
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
-    private TableScan scanOf(long snapshotId, boolean itsOwnSchema) {
+    private TableScan scanOf(long snapshotId, boolean itsOwnSchema, StoreFileIO io) {
         TableMetadata seen = metadata;
         if (isReplaced(metadata.snapshot(snapshotId))) {
             seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io());
@@ -364,8 +370,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                     .discardChanges()
                     .build();
         }
-        TableScan scan =
-                new BaseTable(new StaticTableOperations(seen, sources.io(), null), state.name(), _ -> {}).newScan();
+        TableScan scan = new BaseTable(new StaticTableOperations(seen, io, null), state.name(), _ -> {}).newScan();
         // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
         boolean current =
                 seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;

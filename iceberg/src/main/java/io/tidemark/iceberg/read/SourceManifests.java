@@ -10,6 +10,7 @@ import io.tidemark.iceberg.follow.DeleteScopes;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.iceberg.read.FollowedScans.Planned;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -46,22 +47,28 @@ import org.jspecify.annotations.Nullable;
  * whatever a writer has counted as empty.
  */
 record SourceManifests(
-        NodeContext context, TablePaths follower, TableMetadata metadata, StoreFileIO io, TableScan scan) {
+        NodeContext context, TableState follower, TableMetadata metadata, StoreFileIO io, TableScan scan) {
     private static final int PARALLEL_READS = 16;
     private static final int BYTES_PER_FILE = 800;
     private static final int BYTES_PER_COLUMN = 300;
     private static final int SHARE_OF_CACHE = 4;
-    private static final List<String> CLAIMS = List.of("file_path", "record_count", "file_size_in_bytes");
+    private static final List<String> CLAIMS = List.of("content", "file_path", "record_count", "file_size_in_bytes");
 
-    /** A manifest never changes, but its entries inherit from the list that names it, and take their types from the schema. */
+    /**
+     * A manifest's entries inherit from the list that names it, and take their types from the schema. It should never change,
+     * but a comparison with the source takes it as it is by then.
+     */
     private record Key(
             TablePaths origin,
+            long comparedAt,
             String path,
             long sequenceNumber,
             @Nullable Long firstRowId,
-            int schemaId) implements CacheKey {}
+            int schemaId)
+            implements CacheKey {}
 
-    private record DoubtKey(TablePaths origin, String path, boolean listedAsEmpty) implements CacheKey {}
+    private record DoubtKey(TablePaths origin, long comparedAt, String path, boolean listedAsEmpty)
+            implements CacheKey {}
 
     /** Far too many if a manifest does not say. */
     static long filesOf(Snapshot snapshot, FileIO io) {
@@ -131,7 +138,7 @@ record SourceManifests(
         boolean listedAsEmpty = !manifest.hasAddedFiles() && !manifest.hasExistingFiles();
         return context.cache()
                 .get(
-                        new DoubtKey(follower, manifest.path(), listedAsEmpty),
+                        new DoubtKey(follower.paths(), comparedAt(), manifest.path(), listedAsEmpty),
                         () -> manifest.content() == ManifestContent.DATA
                                 ? hidesRows(dataIn(manifest), listedAsEmpty)
                                 : hidesRows(deletesIn(manifest), listedAsEmpty),
@@ -143,6 +150,7 @@ record SourceManifests(
                         entries.select(CLAIMS),
                         file -> listedAsEmpty
                                 || file.fileSizeInBytes() <= 0
+                                || (file.content() != FileContent.DATA && Objects.equals(file.dataSequenceNumber(), 0L))
                                 || (file.recordCount() == 0 && !isEmpty(file)))
                 .isEmpty();
     }
@@ -196,7 +204,8 @@ record SourceManifests(
 
     private List<DataFile> cached(ManifestFile manifest) {
         Key key = new Key(
-                follower,
+                follower.paths(),
+                comparedAt(),
                 manifest.path(),
                 manifest.sequenceNumber(),
                 manifest.firstRowId(),
@@ -221,6 +230,10 @@ record SourceManifests(
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private long comparedAt() {
+        return Objects.requireNonNull(follower.following()).comparedAt();
     }
 
     private long bytesPerFile() {

@@ -178,26 +178,46 @@ public final class SourceView {
 
     /** Compares an instant with the source, and gives what that adds to the verification of an index. */
     UnaryOperator<Verification> verify(TableState state, long instant) {
-        if (!(state.following() instanceof Following following)) {
+        if (state.following() == null) {
             return UnaryOperator.identity();
         }
-        SourceHead head = host.node().sources().look(following.source());
-        following.checkSameSource(head.uuid());
-        Optional<SourceComparison.Findings> found = new SourceComparison(
-                        host.node(), host.board(), host.lifetime(), state)
-                .compare(head, instant, TakeCensus.Depth.FOOTERS);
+        Optional<SourceComparison.Findings> found = compare(state, instant, TakeCensus.Depth.FOOTERS);
         if (found.isEmpty()) {
             return SourceComparison::unproven;
         }
         return ofIndex -> {
             if (!found.get().same()) {
-                host.lifetime()
-                        .attempt(
-                                "Asking to mend table " + state.name(),
-                                () -> table.execute(new FollowCommand.DoubtInstant(instant)));
+                askToMend(instant);
             }
             return found.get().addTo(ofIndex);
         };
+    }
+
+    /** Whether the table has other rows at a snapshot than the source has now, and will be mended. Empty if either lacks it. */
+    public Optional<Boolean> differsFrom(long snapshotId) {
+        catchUp();
+        return lastInstant(snapshot -> snapshot.id() == snapshotId)
+                .flatMap(instant -> compare(table.known(), instant, TakeCensus.Depth.DELETES)
+                        .map(found -> {
+                            if (!found.same()) {
+                                askToMend(instant);
+                            }
+                            return !found.same();
+                        }));
+    }
+
+    private Optional<SourceComparison.Findings> compare(TableState state, long instant, TakeCensus.Depth depth) {
+        Following following = Objects.requireNonNull(state.following());
+        SourceHead head = host.node().sources().look(following.source());
+        following.checkSameSource(head.uuid());
+        return new SourceComparison(host.node(), host.board(), host.lifetime(), state).compare(head, instant, depth);
+    }
+
+    private void askToMend(long instant) {
+        host.lifetime()
+                .attempt(
+                        "Asking to mend table " + table.known().name(),
+                        () -> table.execute(new FollowCommand.DoubtInstant(instant)));
     }
 
     void explainLostFile(String location) {
