@@ -20,7 +20,28 @@ A cursor over file ids keeps the work to the new files. A table does not rest wh
 
 A digest was also the proof by which `repair` accepts a restored file that has deleted rows. Files with CRCs, and those on S3 whose ETag is no MD5, now have that proof only after `repair --digest`. That command still reads a file up to three times.
 
+## A second attempt at the gap
+
+`known-bugs/operator/46` flips a bit just after the import's reply. pyarrow writes exactly those 5,603,089 bytes if it is given the other value: the two files differ in that one bit, with the same footer and page headers.
+So only a read of that byte before the flip can tell them apart, and a take-in may read 4 MiB.
+
+I flipped 1,000 random bits, one at a time, in the pages of each of three files of 20,000 rows, and read them with pyarrow.
+
+| File | A decoder fails | A column's bounds move | Other values, and no sign |
+| --- | ---: | ---: | ---: |
+| Five narrow columns, snappy | 275 | 31 | 694 |
+| The same, zstd | 179 | 83 | 737 |
+| Ascending ids, plain | 0 | 775 | 225 |
+
+| Option | Verdict |
+| --- | --- |
+| Hold each value to the footer's bounds | I had expected it to catch most flips. On ordinary files it catches at most a tenth of those that decode, and it would stop sound files whose writers got their bounds wrong. Rejected. |
+| Put the change time into a folder's ETag | It sees the script's write, but rot does not move that time, and `chmod` or a new link does. Rejected. |
+| An allowance of 8 MiB | It passes the script, and no file that is a little larger. Rejected. |
+| Sum the chunks that a build reads anyway | It guards 0.6% of a wide file, about ten seconds before the pass guards all of it, for a second stored form of sums. Rejected. |
+| **One task a minute while builds last** | Taken. A throttled build of days left every file open for those days, which was our own choice. A job of 200 s reads at most three of the customer's 240,000 files more. |
+
 ## Left
 
-A bit that flips in the first seconds, or during the builds, is still not noticed. `known-bugs/operator/46` kills the node at once and still fails. With a wait of 14 s before the kill, its scan fails as it should.
+A bit that flips in the first seconds, or before its file's turn during builds, is still not noticed. `known-bugs/operator/46` kills the node at once and still fails. With a wait of 14 s before the kill, its scan fails as it should.
 The tests are `FirstSumsTest`, `BudgetTest` and `RottenImportTest`. I did not time the pass.

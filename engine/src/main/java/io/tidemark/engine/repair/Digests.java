@@ -20,13 +20,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * Gives the files taken in place their digests and sums, soon after they came and never during a build. It reads a file
- * whole only if nothing else would notice a flipped bit: neither its pages nor its store have checksums.
+ * Gives the files taken in place their digests and sums, soon after they came, and only at a trickle during builds. It
+ * reads a file whole only if nothing else would notice a flipped bit: neither its pages nor its store have checksums.
  */
 public final class Digests {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final long NONE = Long.MAX_VALUE;
     private static final int SUMS_LOOKED_AT_PER_ROUND = 8;
+    /** A throttled build may take days, and must not leave every file unguarded for so long. */
+    private static final int WAITS_FOR_EACH_TASK_BESIDE_BUILDS = 6;
 
     private final Term term;
     private final Set<Long> changed = ConcurrentHashMap.newKeySet();
@@ -63,34 +65,40 @@ public final class Digests {
             revisits = false;
         }
         boolean quiet = false;
-        for (List<DataFile> batch = nextBatch(end); !batch.isEmpty(); batch = nextBatch(end)) {
-            if (quiet && !building()) {
+        while (!nextBatch(end, 1).isEmpty()) {
+            quiet = (quiet && !building()) || awaitQuiet();
+            // A build that begins meanwhile finds room at once, and all of it soon.
+            List<DataFile> batch =
+                    nextBatch(end, quiet ? Math.max(1, term.board().slots() / 2) : 1);
+            if (!batch.isEmpty()) {
                 try {
                     sum(batch);
                 } finally {
                     nextId = batch.getLast().id() + 1;
                 }
-            } else {
-                awaitQuiet();
-                quiet = true;
             }
         }
         nextId = end;
     }
 
-    /** A take-in is usually followed by a build, and one build by the next. */
-    private void awaitQuiet() {
+    /** A take-in is usually followed by a build, and one build by the next. False if they go on for long. */
+    private boolean awaitQuiet() {
+        Duration quiet = Duration.ofMillis(term.settings().digestMillis());
+        Duration longest = Collections.max(List.of(PAUSE, quiet.multipliedBy(WAITS_FOR_EACH_TASK_BESIDE_BUILDS)));
+        long startNanos = term.scheduler().nanoTime();
         do {
-            term.awaitCondition(() -> !building());
-        } while (term.awaitCondition(Duration.ofMillis(term.settings().digestMillis()), this::building));
+            if (!term.awaitCondition(longest.minus(term.scheduler().since(startNanos)), () -> !building())) {
+                return false;
+            }
+        } while (term.awaitCondition(quiet, this::building));
+        return true;
     }
 
     private boolean building() {
         return term.state().indexes().values().stream().anyMatch(Index::building);
     }
 
-    /** One task for every other slot, so that a build which begins meanwhile finds room at once, and all of it soon. */
-    private List<DataFile> nextBatch(long end) {
+    private List<DataFile> nextBatch(long end, int tasks) {
         List<DataFile> wanted = term.state()
                 .files()
                 .between(nextId, end)
@@ -99,7 +107,7 @@ public final class Digests {
                 .limit(Summing.FILES_PER_BATCH)
                 .toList();
         return Groups.packed(wanted, new Summing(term)::tasksFor).stream()
-                .limit(Math.max(1, term.board().slots() / 2))
+                .limit(tasks)
                 .flatMap(List::stream)
                 .toList();
     }

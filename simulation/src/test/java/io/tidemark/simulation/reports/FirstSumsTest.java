@@ -7,6 +7,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.Base64;
@@ -49,6 +50,18 @@ class FirstSumsTest {
                 assertThat(undigested(story)).isEqualTo(before);
             }
             story.await("digests", () -> undigested(story) == 0);
+        });
+    }
+
+    @Test
+    void aLongBuildDoesNotPutThemOffUntilItsEnd() {
+        afterAnImport(Map.of("digest_millis", "2000", "task_rows", "1"), story -> {
+            story.client.plan("slow", List.of("id"), Layout.SORTED, 1);
+            story.client.process().sleep(Duration.ofSeconds(10));
+            assertThat(undigested(story)).isPositive();
+            story.client.process().sleep(Duration.ofSeconds(8));
+            assertThat(story.state().indexes().values()).singleElement().matches(Index::building);
+            assertThat(undigested(story)).isZero();
         });
     }
 
