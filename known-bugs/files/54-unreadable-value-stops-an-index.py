@@ -1,0 +1,34 @@
+"""A named file has one INT96 time with nanoseconds, in a column that an index includes. Covered lookups of other rows then
+fail until a purge, even once that row is deleted. --control has no such time."""
+
+import numpy as np
+import pyarrow as pa
+from cluster import CONTROL, run
+
+ROWS = 400_000
+
+
+def file(cluster, name, first, nanoseconds):
+    times = np.full(ROWS, 1_700_000_000_000_000_000)
+    times[7] += nanoseconds
+    columns = {
+        "id": np.arange(first, first + ROWS),
+        "depot": np.arange(ROWS) % 1000,
+        "time": pa.array(times, pa.timestamp("ns", "UTC")),
+        "noise": np.random.default_rng(1).random(ROWS),
+    }
+    return cluster.put(name, columns, use_deprecated_int96_timestamps=True)
+
+
+def case(cluster):
+    cluster.cli("import", "t", file(cluster, "a.parquet", 0, 0), "--key", "id")
+    cluster.cli("index", "create", "t", "depot", "--include", "time")
+    later = file(cluster, "b.parquet", ROWS, 0 if CONTROL else 1)
+    cluster.call("POST", "/v1/tables/t/commits", {"request_id": "later", "files": [later.as_uri()]})
+    cluster.cli("delete", "t", "--key", ROWS + 7)
+    reply = cluster.request("POST", "/v1/tables/t/indexes/depot/lookup", {"equals": 8, "columns": ["id"]})
+    got = len(reply.json()["rows"]) if reply.ok else reply.text
+    return got == 800, "800 rows", got
+
+
+run(case)
