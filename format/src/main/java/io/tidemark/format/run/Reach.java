@@ -12,9 +12,7 @@ final class Reach {
     static byte @Nullable [] keyAfter(int blocks, Run run, List<Span> spans, Function<Shard, Directory> open) {
         int left = blocks;
         for (Shard shard : run.shards()) {
-            List<Span> touching = spans.subList(
-                    Search.first(0, spans.size(), span -> spans.get(span).endsAfter(shard.first())),
-                    Search.first(0, spans.size(), span -> spans.get(span).from().compareTo(shard.last()) > 0));
+            List<Span> touching = touching(spans, shard);
             if (touching.isEmpty() || shard.entries() == 0) {
                 continue;
             }
@@ -31,5 +29,36 @@ final class Reach {
             }
         }
         return null;
+    }
+
+    /** A key below the spans' end that lies about that many blocks before it, or null if they have no more. */
+    static byte @Nullable [] keyBefore(int blocks, Run run, List<Span> spans, Function<Shard, Directory> open) {
+        int left = blocks;
+        for (int number = run.shards().size() - 1; number >= 0; number--) {
+            Shard shard = run.shards().get(number);
+            List<Span> touching = touching(spans, shard);
+            if (touching.isEmpty() || shard.entries() == 0) {
+                continue;
+            }
+            Directory directory = open.apply(shard);
+            int counted = directory.blocks();
+            for (int span = touching.size() - 1; span >= 0; span--) {
+                int end = Math.min(
+                        counted, directory.endBlockBefore(touching.get(span).to()));
+                counted = Math.min(
+                        end, directory.firstBlockFrom(touching.get(span).from()));
+                if (end - counted > left) {
+                    return directory.floor(end - Math.max(1, left)).key();
+                }
+                left -= end - counted;
+            }
+        }
+        return null;
+    }
+
+    private static List<Span> touching(List<Span> spans, Shard shard) {
+        return spans.subList(
+                Search.first(0, spans.size(), span -> spans.get(span).endsAfter(shard.first())),
+                Search.first(0, spans.size(), span -> spans.get(span).from().compareTo(shard.last()) > 0));
     }
 }

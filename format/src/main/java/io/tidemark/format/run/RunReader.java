@@ -9,6 +9,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ public final class RunReader {
         /** As {@link HitConsumer#wants}, for a block of this key that names no rows of the file but these. */
         default boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
             return true;
+        }
+
+        /** Whether it wants the highest blocks first, so that it can turn the lower ones down. */
+        default boolean backwards() {
+            return false;
         }
     }
 
@@ -87,6 +93,7 @@ public final class RunReader {
                 layout,
                 run,
                 Span.of(layout, ranges),
+                false,
                 (key, fileId, first, last) -> hits.wants(fileId),
                 (block, entry, fileId, position) -> hits.accept(fileId, position));
     }
@@ -97,6 +104,7 @@ public final class RunReader {
                 Layout.SORTED,
                 run,
                 Span.of(Layout.SORTED, ranges),
+                entries.backwards(),
                 entries::wants,
                 (block, entry, fileId, position) -> {
                     SortedBlock sorted = (SortedBlock) block;
@@ -108,12 +116,17 @@ public final class RunReader {
 
     /** The key that a search of a sorted run comes to after about that many blocks, or null if it ends before. */
     public byte @Nullable [] reach(Run run, List<KeyRange> ranges, int blocks) {
-        return Reach.keyAfter(
-                blocks,
-                run,
-                Span.of(Layout.SORTED, ranges),
-                shard -> ShardReader.open(store, cache, limits, Layout.SORTED, shard.address())
-                        .directory());
+        return Reach.keyAfter(blocks, run, Span.of(Layout.SORTED, ranges), this::sortedDirectory);
+    }
+
+    /** The same for a search that goes backwards from the ranges' end. */
+    public byte @Nullable [] reachBack(Run run, List<KeyRange> ranges, int blocks) {
+        return Reach.keyBefore(blocks, run, Span.of(Layout.SORTED, ranges), this::sortedDirectory);
+    }
+
+    private Directory sortedDirectory(Shard shard) {
+        return ShardReader.open(store, cache, limits, Layout.SORTED, shard.address())
+                .directory();
     }
 
     /** Gives every entry, in bounded memory, and returns the number of blocks looked at. */
@@ -127,6 +140,7 @@ public final class RunReader {
                 layout,
                 run,
                 List.of(new Span(from, to)),
+                false,
                 (key, fileId, first, last) -> true,
                 (block, entry, fileId, position) -> entries.accept(block.keyHash(entry), fileId, position));
     }
@@ -136,7 +150,7 @@ public final class RunReader {
         ShardReader.open(store, cache, limits, layout, shard.address());
     }
 
-    private int visit(Layout layout, Run run, List<Span> spans, Wanted wanted, Visitor visitor) {
+    private int visit(Layout layout, Run run, List<Span> spans, boolean backwards, Wanted wanted, Visitor visitor) {
         List<Shard> shards = new ArrayList<>();
         for (Shard shard : run.shards()) {
             int span = firstEndingAfter(spans, shard.first());
@@ -145,7 +159,7 @@ public final class RunReader {
             }
         }
         Walk walk = new Walk(layout, run, spans, wanted, visitor);
-        for (List<Shard> someShards : batches(shards)) {
+        for (List<Shard> someShards : batches(shards, backwards)) {
             List<Stretch> stretches = new ArrayList<>();
             scheduler
                     .map(
@@ -153,7 +167,7 @@ public final class RunReader {
                             PARALLEL_READS,
                             shard -> ShardReader.open(store, cache, limits, layout, shard.address()))
                     .forEach(shard -> plan(shard, spans, stretches));
-            for (List<Stretch> planned : batches(stretches)) {
+            for (List<Stretch> planned : batches(stretches, backwards)) {
                 List<Stretch> some = planned.stream()
                         .map(walk::narrowed)
                         .filter(stretch -> stretch.from() < stretch.to())
@@ -162,17 +176,21 @@ public final class RunReader {
                         some.stream().allMatch(stretch -> stretch.shard().inMemory()) ? 1 : PARALLEL_READS;
                 List<ShardReader.Chunk> chunks = scheduler.map(some, parallelism, this::read);
                 for (int i = 0; i < some.size(); i++) {
-                    walk.through(some.get(i), chunks.get(i));
+                    int next = backwards ? some.size() - 1 - i : i;
+                    walk.through(some.get(next), chunks.get(next), backwards);
                 }
             }
         }
         return walk.blocks;
     }
 
-    private static <T> List<List<T>> batches(List<T> items) {
+    private static <T> List<List<T>> batches(List<T> items, boolean lastFirst) {
         List<List<T>> batches = new ArrayList<>();
         for (int from = 0; from < items.size(); from += PARALLEL_READS) {
             batches.add(items.subList(from, Math.min(items.size(), from + PARALLEL_READS)));
+        }
+        if (lastFirst) {
+            Collections.reverse(batches);
         }
         return batches;
     }
@@ -274,9 +292,10 @@ public final class RunReader {
             return false;
         }
 
-        void through(Stretch stretch, ShardReader.Chunk chunk) {
+        void through(Stretch stretch, ShardReader.Chunk chunk, boolean backwards) {
             ShardReader shard = stretch.shard();
-            for (int index = stretch.from(); index < stretch.to(); index++) {
+            for (int done = 0; done < stretch.to() - stretch.from(); done++) {
+                int index = backwards ? stretch.to() - 1 - done : stretch.from() + done;
                 scheduler.giveWay();
                 Cut ceiling = shard.directory().floor(index + 1);
                 int first = firstEndingAfter(spans, shard.directory().floor(index));
