@@ -33,3 +33,20 @@ The mark of a bare creation is one object for each reused name. If a server dies
 **What is left.** Two late copies of a bare drop of a table that was made bare, a late bare creation, and a proxy that answers a challenge by itself. `known-bugs/history/06` shows the first two.
 
 **Tests.** `ChallengesTest` delivers every earlier request twice after each step. `RepeatedRequestsTest` covers our own routes. `JavaWriteTest` has the stock client answer the challenges.
+
+## What a server can still tell of a bare request
+
+We went through everything that reaches a server beside the bytes, for the two cases that were left.
+
+| Evidence | Verdict |
+| --- | --- |
+| **The age of the connection** | Chosen. `curl` opens a connection for each request, and the handshake ends before it sends. So a copy that a network or a TCP relay holds is the first request of an old connection. After 2 s such a request gets `unavailable` if it creates or drops a name that was dropped, or commits under a rejected id. It does not count as the first of two drops, so any number of such copies undo nothing. |
+| 503 for a bare creation, and obey its repeat | A program that creates a name again and repeats nothing works with 0.4.0 and would fail. Two copies would still pass. |
+| Obey the repeat of a drop only on the same connection or server | The reloading program repeats on a new connection to another server. |
+| Send `100 Continue` to provoke a reset | It shows only a sender that has closed its socket, and costs a round trip to the client. The connection's age covers most of those. |
+| Cookies on our own routes | Neither `curl` nor `urllib` returns them, and a program that is changed to do so can send the header. |
+
+A pool that opens connections ahead of use pays one repeat for such a request.
+
+**What is left** is a copy that a proxy stores and later sends on a new or a used connection. `known-bugs/history/06` sends those with the same function as its rightful requests, so no server can refuse the one and obey the other.
+The test of the rest is `RepeatedRequestsTest.bareCopiesThatWereHeldUpInTheirConnectionsUndoNothing`.

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -230,6 +234,78 @@ class RepeatedRequestsTest {
         cluster.start("server").table("t").post("/commits", load).ok();
 
         assertThat(table.get("/rows").column("n")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    void aCopyThatSawNoRejectionOfItsCommitIsVoidOnAnyServer() throws IOException {
+        Path file = cluster.lake().resolve("a.parquet");
+        String load = "{'request_id': 'a', 'files': ['" + file.toUri() + "']}";
+        Api late = asSeenNow();
+        table.post("/commits", load).invalid();
+        Files.write(file, fileOfOneRow());
+
+        late.post("/commits", load).fails(503, "unavailable");
+        new Api(late.client(), cluster.start("server").table("t").url(), late.headers())
+                .post("/commits", load)
+                .fails(503, "unavailable");
+
+        assertThat(table.get("/rows").column("n")).isEmpty();
+        asSeenNow().post("/commits", load).ok();
+    }
+
+    @Test
+    void bareCopiesThatWereHeldUpInTheirConnectionsUndoNothing() throws IOException, InterruptedException {
+        Path file = cluster.lake().resolve("a.parquet");
+        String load = "{'request_id': 'a', 'files': ['" + file.toUri() + "']}";
+        String index = "{'name': 'i', 'columns': ['n']}";
+        String gone = "{'name': 'gone', 'columns': [{'name': 'n', 'type': 'int'}]}";
+        Map<Socket, String> held = new LinkedHashMap<>();
+        for (String request : List.of(
+                asText("POST /v1/tables", gone),
+                asText("POST /v1/tables/t/indexes", index),
+                asText("POST /v1/tables/t/commits", load),
+                asText("DELETE /v1/tables/t", ""),
+                asText("DELETE /v1/tables/t", ""))) {
+            held.put(
+                    new Socket(
+                            InetAddress.getLoopbackAddress(),
+                            URI.create(api.url()).getPort()),
+                    request);
+        }
+        api.post("/v1/tables", gone).ok();
+        api.table("gone").delete("").ok();
+        table.delete("").ok();
+        create().write("n\n2\n");
+        table.post("/indexes", index).ok();
+        table.delete("/indexes/i").ok();
+        table.post("/commits", load).invalid();
+        Files.write(file, fileOfOneRow());
+        // Jetty ages connections by the real clock. A longer wait changes nothing.
+        Thread.sleep(2100);
+
+        for (Map.Entry<Socket, String> copy : held.entrySet()) {
+            try (Socket socket = copy.getKey()) {
+                socket.getOutputStream().write(copy.getValue().getBytes(StandardCharsets.UTF_8));
+                assertThat(socket.getInputStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .contains(" 503 ");
+            }
+        }
+
+        api.table("gone").get("").fails(404, "not_found");
+        table.get("/indexes/i").fails(404, "not_found");
+        assertThat(table.get("/rows").column("n")).containsExactly("2");
+    }
+
+    private static String asText(String request, String body) {
+        return request + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Length: " + body.length()
+                + "\r\n\r\n" + body.replace('\'', '"');
+    }
+
+    private byte[] fileOfOneRow() {
+        Api other = api.createTable("other", "'key': ['n']", "n int");
+        other.write("n\n1\n");
+        return other.with("Accept", Api.PARQUET).get("/rows").response().body();
     }
 
     private Api create() {

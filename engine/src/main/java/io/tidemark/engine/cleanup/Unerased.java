@@ -12,6 +12,7 @@ import io.tidemark.timeline.change.BackfillDivided;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.ColumnAdded;
+import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.change.DeletesLogged;
@@ -69,6 +70,7 @@ public record Unerased(NodeContext node, TableState state) {
             PinEnded.class,
             LockTimed.class,
             Committed.class,
+            CommitRejected.class,
             Compacted.class,
             DeletesLogged.class,
             DeletesMerged.class,

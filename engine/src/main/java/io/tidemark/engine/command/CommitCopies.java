@@ -82,6 +82,12 @@ public final class CommitCopies {
             this.requestId = requestId;
         }
 
+        public boolean isAlone() {
+            synchronized (CommitCopies.this) {
+                return byRequest.getOrDefault(requestId, 0) == 1;
+            }
+        }
+
         /**
          * Returns whether it was the last.
          *

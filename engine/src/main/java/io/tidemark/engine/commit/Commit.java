@@ -9,6 +9,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.Following;
@@ -80,6 +81,22 @@ public record Commit(
         return new Commit(requestId, parts, files, upsert, catalog, imports, since);
     }
 
+    /** Whether a copy that was sent at that instant must not commit, since its client may have heard otherwise since. */
+    public boolean isOvertaken(long sentAt, Ledger ledger) {
+        return ledger.rejectedAfter(nameOfCopies(), sentAt)
+                && ledger.judge(new Ledger.Claim(requestId, List.of(), List.of()))
+                        .isEmpty();
+    }
+
+    /** An empty commit stands in for one of files, so only parts can tell two requests of one id apart. */
+    private String nameOfCopies() {
+        return (hasOnlyParts() ? parts.hashCode() : "files") + " " + requestId;
+    }
+
+    private boolean hasOnlyParts() {
+        return !parts.isEmpty() && files.isEmpty() && catalog == null;
+    }
+
     @Override
     public long run(Leadership leader) {
         return run(leader, () -> {});
@@ -101,8 +118,7 @@ public record Commit(
         if (first.isPresent()) {
             return first.getAsLong();
         }
-        Optional<CommitCopies.Copy> admitted =
-                leader.commitCopies().enter(requestId, !parts.isEmpty() && files.isEmpty() && catalog == null, awaited);
+        Optional<CommitCopies.Copy> admitted = leader.commitCopies().enter(requestId, hasOnlyParts(), awaited);
         if (admitted.isEmpty()) {
             return CommitCopies.TURNED_AWAY;
         }
@@ -128,20 +144,7 @@ public record Commit(
                     .withFilesJudgedIn(judged)
                     .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
-            boolean last = copy.leave(unusable.code() != ErrorCode.UNAVAILABLE);
-            TableState confirmed = term.confirmedState();
-            // Another server can show a new column before its sequencer hears that the put has landed.
-            if (!confirmed.schema().equals(schema)) {
-                throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
-            }
-            // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
-            return confirmed
-                    .ledger()
-                    .judge(claim)
-                    .orElseThrow(() -> last
-                            ? unusable
-                            : ErrorCode.UNAVAILABLE.error(
-                                    "Another copy of the request may still commit. Repeat the request.", unusable));
+            return reject(term, schema, claim, copy, unusable);
         }
         try {
             Outcome outcome = term.record(committed);
@@ -160,6 +163,33 @@ public record Commit(
                     .orElseThrow(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
+    }
+
+    /** Throws, unless another copy has committed. */
+    private long reject(
+            Term term, Schema schema, Ledger.Claim claim, CommitCopies.Copy copy, TidemarkException unusable) {
+        TableState confirmed = term.confirmedState();
+        // Another server can show a new column before its sequencer hears that the put has landed.
+        if (!confirmed.schema().equals(schema)) {
+            throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
+        }
+        // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
+        OptionalLong first = confirmed.ledger().judge(claim);
+        if (first.isPresent() || unusable.code() == ErrorCode.UNAVAILABLE) {
+            return first.orElseThrow(() -> unusable);
+        }
+        // The record comes first, so that the server of a copy that is turned away finds it.
+        if (copy.isAlone()) {
+            // Parts whose very tokens are wrong fail in every copy.
+            if (!hasOnlyParts() || !claim.uploads().isEmpty()) {
+                term.record(new CommitRejected(nameOfCopies()));
+            }
+            if (copy.leave(true)) {
+                return term.confirmedState().ledger().judge(claim).orElseThrow(() -> unusable);
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.error(
+                "Another copy of the request may still commit. Repeat the request.", unusable);
     }
 
     @Override

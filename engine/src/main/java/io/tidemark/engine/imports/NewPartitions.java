@@ -143,26 +143,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                     ? new Checked(commit, KeyCheck.NOT_NEEDED)
                     : during(table).bind(table, commit);
         } catch (TidemarkException unusable) {
-            if (unusable.code() == ErrorCode.UNAVAILABLE || !anotherCopyCommits(table, commit)) {
+            if (unusable.code() == ErrorCode.UNAVAILABLE || server.rejectCommit(table, commit.requestId())) {
                 throw unusable;
             }
             return new Checked(commit, KeyCheck.NOT_NEEDED);
-        }
-    }
-
-    /**
-     * Only the sequencer knows of a copy that is still loading. It gives an empty commit of the same id that copy's instant, or
-     * {@code unavailable} until there is one, and otherwise refuses it.
-     */
-    private boolean anotherCopyCommits(TableState table, Commit commit) {
-        try {
-            server.execute(table, new Commit(commit.requestId(), List.of(), List.of(), false));
-            return true;
-        } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.INVALID) {
-                return false;
-            }
-            throw e;
         }
     }
 

@@ -61,7 +61,11 @@ record IndexRoutes(Server server, Scheduler scheduler) {
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
                 request.integer(RATE, 1).orElse(NO_LIMIT),
                 request.optionalTexts("include").orElse(null));
-        long instant = Target.of(server, exchange).execute(new CreateIndex(plan));
+        Target target = Target.of(server, exchange);
+        if (target.seen() == null && server.dropsByName().bare().droppedLately(target.table(), plan.name())) {
+            new HttpCaller(exchange).refuseIfHeldUp(plan.name());
+        }
+        long instant = target.execute(new CreateIndex(plan));
         LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
         return view(exchange, plan.name());
     }

@@ -29,18 +29,26 @@ record Target(
     private static final String FIRST_HEADER = "Tidemark-First-Seen";
     private static final Pattern FORM = Pattern.compile("([^:]+):([0-9]{1,18})");
 
+    private record Sender(Exchange exchange, long seenInstant) implements Caller {
+        @Override
+        public boolean waiting() {
+            return exchange.clientWaiting();
+        }
+    }
+
     static Target of(Server server, Exchange exchange) {
         TableState table = server.table(Paths.table(exchange));
+        Long seen = exchange.header(HEADER)
+                .map(text -> instantIn(HEADER, text, table))
+                .orElse(null);
         return new Target(
                 server,
                 table,
-                exchange.header(HEADER)
-                        .map(text -> instantIn(HEADER, text, table))
-                        .orElse(null),
+                seen,
                 exchange.header(FIRST_HEADER)
                         .map(text -> instantIn(FIRST_HEADER, text, table))
                         .orElse(null),
-                exchange::clientWaiting);
+                new Sender(exchange, seen == null ? new HttpCaller(exchange).seenInstant() : seen));
     }
 
     static boolean isNamedById(Exchange exchange) {
@@ -68,6 +76,7 @@ record Target(
 
                 @Override
                 public void confirmDrop(String name, String tableId) {
+                    new HttpCaller(exchange).refuseIfHeldUp(name);
                     server.dropsByName().bare().confirmTable(table);
                 }
             });

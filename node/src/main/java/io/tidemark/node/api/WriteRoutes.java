@@ -46,6 +46,11 @@ record WriteRoutes(
         }
 
         @Override
+        public long seenInstant() {
+            return new HttpCaller(exchange).seenInstant();
+        }
+
+        @Override
         public boolean mayHalfClose() {
             return true;
         }

@@ -3,6 +3,7 @@ package io.tidemark.node.http;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.HttpStream;
@@ -12,6 +13,8 @@ import org.eclipse.jetty.util.BufferUtil;
 /** Looks for the end of a connection, which Jetty does not read while it handles a request. */
 final class ClientConnection {
     private static final int LOOK_AHEAD_BYTES = 16 << 10;
+    /** Ample for a TLS handshake between continents. */
+    private static final long PROMPT_MILLIS = 2000;
 
     private ClientConnection() {}
 
@@ -29,6 +32,13 @@ final class ClientConnection {
         } catch (IOException reset) {
             return false;
         }
+    }
+
+    /** A client that opens a connection for a request sends it at once. The age of a later one does not show. */
+    static boolean heldUp(Request request) {
+        Connection connection = request.getConnectionMetaData().getConnection();
+        return connection.getMessagesIn() == 1
+                && Request.getTimeStamp(request) - connection.getCreatedTimeStamp() > PROMPT_MILLIS;
     }
 
     /** Fails the read or write that the request is waiting for. */

@@ -156,6 +156,11 @@ public final class Exchange {
         return ClientConnection.isOpen(request);
     }
 
+    /** Whether the request came so long after its connection was opened that its client may have given up and gone on. */
+    public boolean heldUp() {
+        return ClientConnection.heldUp(request);
+    }
+
     /** Claims heap until the request ends. Throws {@code unavailable} if there is none. */
     public void reserveMemory(Pool pool, long bytes) {
         ticket.reserve(pool, bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);

@@ -18,6 +18,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Rested.class, name = "rested"),
     @JsonSubTypes.Type(value = Fenced.class, name = "fenced"),
     @JsonSubTypes.Type(value = Committed.class, name = "committed"),
+    @JsonSubTypes.Type(value = CommitRejected.class, name = "commit-rejected"),
     @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),
     @JsonSubTypes.Type(value = PinEnded.class, name = "pin-ended"),
     @JsonSubTypes.Type(value = KeysPacked.class, name = "keys-packed"),

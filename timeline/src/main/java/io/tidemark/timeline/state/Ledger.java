@@ -111,6 +111,16 @@ public record Ledger(
         return new Ledger(names, files, voidBefore, marks, writers, archive);
     }
 
+    public Ledger rejecting(String request, long instant) {
+        Receipts names = recent.plus("rejected " + request, instant, voidBefore);
+        return new Ledger(names, takenIn, voidBefore, marks, writers, archive);
+    }
+
+    public boolean rejectedAfter(String request, long instant) {
+        return recent.find("rejected " + request, Math.max(voidBefore, instant + 1))
+                .isPresent();
+    }
+
     public List<ReceiptRun> runs() {
         return Objects.requireNonNullElse(archive, List.of());
     }

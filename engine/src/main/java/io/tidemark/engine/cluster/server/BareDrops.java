@@ -46,11 +46,15 @@ public record BareDrops(NodeContext node) {
 
     /** Also for the end of its build. */
     public void confirmIndex(TableState table, String index) {
-        if (happenedLately(
-                table,
-                event -> event.kind() == Event.Kind.DROP_INDEX && event.detail().equals(index))) {
+        if (droppedLately(table, index)) {
             throw ErrorCode.INVALID.error(doubt("index '" + index + "'", table) + ". Nothing was changed.");
         }
+    }
+
+    public boolean droppedLately(TableState table, String index) {
+        return happenedLately(
+                table,
+                event -> event.kind() == Event.Kind.DROP_INDEX && event.detail().equals(index));
     }
 
     private boolean happenedLately(TableState table, Predicate<Event> wanted) {

@@ -19,6 +19,11 @@ public interface Caller {
         return false;
     }
 
+    /** The caller may have sent its request before it heard of anything after this instant. */
+    default long seenInstant() {
+        return Long.MAX_VALUE;
+    }
+
     /** 32 random hex digits that all copies of one request share, if its sender gives them. */
     default Optional<String> requestTag() {
         return Optional.empty();

@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
@@ -19,6 +20,7 @@ final class CommandAttempts {
     private final Command command;
     private final Timeline timeline;
     private final Caller caller;
+    private final long sentAt;
     private @Nullable TableState atArrival;
     private boolean stamped;
     private boolean outOfDate;
@@ -31,6 +33,8 @@ final class CommandAttempts {
         this.atArrival = atArrival;
         this.timeline = timeline;
         this.caller = caller;
+        TableState known = atArrival == null ? timeline.known().state() : atArrival;
+        this.sentAt = Math.min(known.instant(), caller.seenInstant());
     }
 
     /**
@@ -41,9 +45,8 @@ final class CommandAttempts {
     long next(ToLongFunction<Command> sequencer) {
         Command copy = command.asOf(this::stamp);
         return switch (copy) {
-            case Commit commit -> commit(commit::with, sequencer);
-            case ReportedCommit reported ->
-                commit(since -> new ReportedCommit(reported.commit().with(since)), sequencer);
+            case Commit commit -> commit(commit, same -> same, sequencer);
+            case ReportedCommit reported -> commit(reported.commit(), ReportedCommit::new, sequencer);
             default -> {
                 checkWanted();
                 yield sequencer.applyAsLong(copy);
@@ -51,19 +54,34 @@ final class CommandAttempts {
         };
     }
 
-    private long commit(Function<CommitCopies.Awaited, Command> copy, ToLongFunction<Command> sequencer) {
-        long epoch = timeline.known().state().leader().epoch();
+    private long commit(Commit commit, Function<Commit, Command> wrap, ToLongFunction<Command> sequencer) {
+        TableState known = timeline.known().state();
+        long epoch = known.leader().epoch();
         if (awaited.epoch() != epoch) {
             awaited = new CommitCopies.Awaited(epoch, 0);
         }
+        // A proxy may keep the connection open long after its client has repeated the request elsewhere.
+        outOfDate |= commit.isOvertaken(sentAt, known.ledger())
+                || (commit.isOvertaken(0, known.ledger()) && !caller.waiting());
         // Only a look after both numbers are known makes them true.
         checkWanted();
-        long reply = sequencer.applyAsLong(copy.apply(awaited));
+        long reply;
+        try {
+            reply = sequencer.applyAsLong(wrap.apply(commit.with(awaited)));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                // Or else the client's new try would seem to have come before the rejection.
+                timeline.fresh();
+            }
+            throw e;
+        }
         if (reply != CommitCopies.TURNED_AWAY) {
             return reply;
         }
-        long latest = timeline.fresh().state().leader().epoch();
-        awaited = new CommitCopies.Awaited(latest, sequencer.applyAsLong(new CountRejections(latest)));
+        long rejections = sequencer.applyAsLong(new CountRejections(epoch));
+        // The next attempt must know the record of each rejection that it counts.
+        timeline.fresh();
+        awaited = new CommitCopies.Awaited(epoch, rejections);
         throw ErrorCode.UNAVAILABLE.error(
                 "Another copy of the request may have been rejected meanwhile. Repeat the request.");
     }

@@ -14,6 +14,7 @@ import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
@@ -247,6 +248,22 @@ public final class Server implements AutoCloseable {
     /** As by name, but it undoes nothing that came after this state, and leaves a later table of the name alone. */
     public long execute(TableState table, Command command, Caller caller) {
         return tables.hosted(table.id()).execute(command, table, caller);
+    }
+
+    /**
+     * Call it before telling a client that its commit of files is invalid. Returns false if another copy has committed. Only
+     * the sequencer knows of one that is still loading, and it rejects an empty commit of the same id if there is none.
+     */
+    public boolean rejectCommit(TableState table, String requestId) {
+        try {
+            tables.hosted(table.id()).execute(new Commit(requestId, List.of(), List.of(), false));
+            return false;
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.INVALID) {
+                return true;
+            }
+            throw e;
+        }
     }
 
     /** For a client's repeat, whose first attempt came after that instant. */

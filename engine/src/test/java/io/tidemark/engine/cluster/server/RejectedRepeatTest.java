@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit that was rejected never appears, though an earlier copy was on its way. A new try of it passes. */
 class RejectedRepeatTest {
@@ -44,6 +46,7 @@ class RejectedRepeatTest {
     private final ObjectStore store = new MemoryStore();
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final AtomicReference<byte @Nullable []> delayed = new AtomicReference<>();
+    private final AtomicReference<Runnable> beforeForwarding = new AtomicReference<>(() -> {});
     private volatile boolean delaying;
     private Server sequencer;
     private Server follower;
@@ -97,6 +100,25 @@ class RejectedRepeatTest {
         follower.handle(copy);
 
         assertThat(filesInTable()).doesNotContain(FILE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneWhoseProxyKeepsItsConnectionOpen(boolean takeover) {
+        beforeForwarding.set(() -> {
+            assertRejected(sequencer);
+            putFile();
+            if (takeover) {
+                sequencer.handOver();
+                sequencer.close();
+            }
+        });
+
+        assertThatThrownBy(() -> follower.execute("t", COMMIT)).hasMessageContaining("overtaken");
+        assertThat(filesInTable()).doesNotContain(FILE);
+
+        follower.execute("t", COMMIT);
+        assertThat(filesInTable()).containsOnlyOnce(FILE);
     }
 
     @Test
@@ -191,6 +213,9 @@ class RejectedRepeatTest {
     }
 
     private byte[] deliver(String url, byte[] message, Duration timeout) {
+        if (Smile.read(message, Message.class) instanceof Message.Forward) {
+            beforeForwarding.getAndSet(() -> {}).run();
+        }
         if (delaying && Smile.read(message, Message.class) instanceof Message.Forward) {
             delayed.set(message);
             throw ErrorCode.UNAVAILABLE.error("No reply in time");

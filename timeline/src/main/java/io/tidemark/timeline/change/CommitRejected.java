@@ -1,0 +1,24 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.Since;
+import io.tidemark.timeline.state.TableState;
+
+/**
+ * A commit's client is told that it has failed, for a cause that can be mended. Copies from before now must not commit.
+ *
+ * @param request names it and all its copies
+ */
+@Since(CommitRejected.FEATURE_LEVEL)
+public record CommitRejected(String request) implements Change {
+    public static final int FEATURE_LEVEL = 4;
+
+    @Override
+    public Verdict decide(TableState state) {
+        return Verdict.recordIf(state.header().level() >= FEATURE_LEVEL, state);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.ledger = draft.ledger.rejecting(request, draft.instant);
+    }
+}
