@@ -435,6 +435,29 @@ class JavaWriteTest extends WithJavaCatalog {
     }
 
     /** What the client would send for an append now. */
+    @Test
+    void aRefusalByTheCatalogVoidsEarlierCopiesOfItsRequestId() throws Exception {
+        List<ColumnDefinition> columns =
+                List.of(new ColumnDefinition("id", "int", false), new ColumnDefinition("v", "string", false));
+        cluster.client.post("/v1/tables", Map.of("name", "rejected", "columns", columns));
+        Table table = catalog.loadTable(name("rejected"));
+        DataFile lost = file(table, 1, "a");
+        String request = appendRequest(table, lost);
+        table.io().deleteFile(lost.location());
+        String id = request.replaceFirst(".*?\"snapshot\":\\{.*?\"snapshot-id\":([0-9]+).*", "iceberg-$1");
+        HttpRequest earlier = HttpRequest.newBuilder(URI.create(cluster.url(1) + "/v1/tables/rejected/commits"))
+                .header("Tidemark-Seen", table.uuid().toString().replace("-", "") + ":1")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"request_id\": \"" + id + "\"}"))
+                .build();
+
+        assertThat(post(0, "rejected", request).statusCode()).isEqualTo(400);
+
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            assertThat(http.send(earlier, HttpResponse.BodyHandlers.ofString()).body())
+                    .contains("overtaken");
+        }
+    }
+
     private static String appendRequest(Table table, DataFile file) {
         Snapshot snapshot = table.newAppend().appendFile(file).apply();
         TableMetadata base = ((BaseTable) table).operations().current();

@@ -240,7 +240,7 @@ final class Append {
         }
     }
 
-    private String requestId() {
+    String requestId() {
         return summary.requestId(last().snapshotId());
     }
 }

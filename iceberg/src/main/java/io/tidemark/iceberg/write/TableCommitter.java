@@ -187,6 +187,10 @@ public final class TableCommitter {
             if (now.id().equals(state.id()) && append.committedIn(now)) {
                 return;
             }
+            // Its client deletes the files after a refusal, so no other copy may commit them.
+            if (e.code() == ErrorCode.INVALID && !server.rejectCommit(state, append.requestId())) {
+                return;
+            }
             throw causedByMissingObject(e) && append.mayBeForgottenIn(now)
                     ? ErrorCode.EXPIRED.error(
                             "Cannot tell whether the append committed, since it is older than the time for which requests are remembered. "
