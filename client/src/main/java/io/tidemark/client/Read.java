@@ -77,6 +77,11 @@ public final class Read {
         return new Read(json().put("order", "index"));
     }
 
+    /** As {@link #inIndexOrder}, but backwards. */
+    public Read descending() {
+        return new Read(json().put("descending", true));
+    }
+
     /** Lookups only: see {@link Rows#explanation}. */
     public Read explain() {
         return new Read(json().put("explain", true));

@@ -11,7 +11,8 @@ public enum FileFormat {
     CSV(MediaType.CSV, ".csv", ".tsv", ".txt"),
     JSONL(MediaType.JSON_LINES, ".jsonl", ".ndjson"),
     JSON(MediaType.JSON, ".json"),
-    PARQUET(MediaType.PARQUET, ".parquet", ".parq", ".pq");
+    PARQUET(MediaType.PARQUET, ".parquet", ".parq", ".pq"),
+    ARROW(MediaType.ARROW, ".arrows");
 
     private final MediaType type;
     private final List<String> endings;

@@ -49,6 +49,9 @@ public final class LookupCommand extends ReadingCommand {
     @Option(names = "--in-order", description = "Print the rows in the order of the index, which must be sorted.")
     private boolean inOrder;
 
+    @Option(names = "--descending", description = "The same, but backwards.")
+    private boolean descending;
+
     @Option(names = "--explain", description = "Also say which runs and files were read, and why.")
     private boolean explain;
 
@@ -80,12 +83,17 @@ public final class LookupCommand extends ReadingCommand {
     }
 
     private Read lookupRead() {
-        if (explain && (chosenFormat() == FileFormat.CSV || chosenFormat() == FileFormat.PARQUET)) {
-            throw ErrorCode.INVALID.error("CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
+        if (explain
+                && chosenFormat() instanceof FileFormat chosen
+                && chosen != FileFormat.JSON
+                && chosen != FileFormat.JSONL) {
+            throw ErrorCode.INVALID.error(
+                    "Arrow, CSV and Parquet have no place for --explain. Use a table, json or jsonl.");
         }
         Read read = addresses ? read().addresses() : read();
 
         read = inOrder ? read.inIndexOrder() : read;
+        read = descending ? read.descending() : read;
         return explain ? read.explain() : read;
     }
 }

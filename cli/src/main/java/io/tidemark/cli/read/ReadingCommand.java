@@ -61,7 +61,7 @@ abstract class ReadingCommand extends TableBoundCommand {
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
-            description = "csv, jsonl, json or parquet. Default: by the name of --output, or else a table.")
+            description = "csv, jsonl, json, parquet or arrow. Default: by the name of --output, or else a table.")
     private @Nullable FileFormat format;
 
     @Option(

@@ -1,16 +1,10 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.engine.liveness.Address;
 import java.util.Arrays;
 
 /** An entry of a sorted index. Their order is the index's, and no upkeep changes it at an instant. */
 @SuppressWarnings("ArrayRecordComponent")
 record Entry(byte[] key, long address) implements Comparable<Entry> {
-
-    /** Above every entry that has this key. */
-    static Entry endOf(byte[] key) {
-        return new Entry(key, Address.AFTER_ALL);
-    }
 
     @Override
     public int compareTo(Entry other) {

@@ -94,10 +94,14 @@ final class EntryFinder {
 
     private void limit(Search search, EntryWindow window, int blocks) {
         List<KeyRange> ranges = window.clip(search.ranges());
+        RunReader runs = view.readers().runs();
         view.fanout()
                 .map(
                         search.runs(),
-                        stored -> Optional.ofNullable(view.readers().runs().reach(stored.run(), ranges, blocks)))
+                        stored -> Optional.ofNullable(
+                                window.descending()
+                                        ? runs.reachBack(stored.run(), ranges, blocks)
+                                        : runs.reach(stored.run(), ranges, blocks)))
                 .forEach(reach -> reach.ifPresent(window::endWith));
     }
 
@@ -170,6 +174,11 @@ final class EntryFinder {
         @Override
         public boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
             return window.wants(key, fileId, firstPosition, lastPosition);
+        }
+
+        @Override
+        public boolean backwards() {
+            return window.descending();
         }
     }
 }

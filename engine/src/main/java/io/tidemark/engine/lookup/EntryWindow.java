@@ -5,39 +5,54 @@ import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.Search;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the lowest entries that are offered above a start, in bounded memory. An answer in the index's order is a series of
- * such windows. Safe to share between threads.
+ * Keeps the first entries that are offered after a start, in bounded memory. An answer in the index's order is a series of
+ * such windows. A descending one takes the highest entries first, so its ceiling is its lowest. Safe to share between threads.
  */
 final class EntryWindow {
     private static final int OVERHEAD_BYTES = 56;
 
-    private final Entry after;
+    /** Null at the answer's start. */
+    private final @Nullable Entry after;
+
+    private final boolean descending;
+    private final Comparator<Entry> order;
     private final long capacityBytes;
     private final List<Entry> entries = new ArrayList<>();
     private long bytes;
     private boolean overflowed;
     private volatile @Nullable Entry ceiling;
 
-    EntryWindow(Entry after, long capacityBytes) {
-        this.after = after;
+    EntryWindow(Entry after, boolean descending, long capacityBytes) {
+        this.after = after.key().length == 0 && after.address() == Address.BEFORE_ALL ? null : after;
+        this.descending = descending;
+        this.order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
         this.capacityBytes = capacityBytes;
     }
 
-    /** Leaves all higher keys to later windows. Call it before any entry is offered. */
+    boolean descending() {
+        return descending;
+    }
+
+    /** Leaves all later keys to later windows. Call it before any entry is offered. */
     synchronized void endWith(byte[] key) {
-        if (ceiling == null || Arrays.compareUnsigned(key, ceiling.key()) < 0) {
-            ceiling = Entry.endOf(key);
+        Entry end = new Entry(key, descending ? Address.BEFORE_ALL : Address.AFTER_ALL);
+        boolean noneLater = descending && key.length == 0;
+        if (!noneLater && underCeiling(end)) {
+            ceiling = end;
         }
     }
 
     /** The parts of sorted, disjoint ranges that can have entries for it. */
     List<KeyRange> clip(List<KeyRange> ranges) {
-        byte[] from = after.address() == Address.AFTER_ALL ? successor(after.key()) : after.key();
-        byte[] to = ceiling instanceof Entry last ? successor(last.key()) : null;
+        Entry low = descending ? ceiling : after;
+        Entry high = descending ? after : ceiling;
+        byte[] from = low == null ? new byte[0] : low.address() == Address.AFTER_ALL ? successor(low.key()) : low.key();
+        byte[] to = high == null ? null : high.address() == Address.BEFORE_ALL ? high.key() : successor(high.key());
         int first =
                 Search.first(0, ranges.size(), i -> below(from, ranges.get(i).to()));
         int end = Search.first(first, ranges.size(), i -> !below(ranges.get(i).from(), to));
@@ -53,12 +68,13 @@ final class EntryWindow {
 
     /** Whether one of those rows of that file could belong here with that key. */
     boolean wants(byte[] key, long fileId, int firstPosition, int lastPosition) {
-        return new Entry(key, Address.of(fileId, lastPosition)).compareTo(after) > 0
-                && underCeiling(new Entry(key, Address.of(fileId, firstPosition)));
+        Entry low = new Entry(key, Address.of(fileId, firstPosition));
+        Entry high = new Entry(key, Address.of(fileId, lastPosition));
+        return pastStart(descending ? low : high) && underCeiling(descending ? high : low);
     }
 
     void offer(Entry entry) {
-        if (entry.compareTo(after) > 0 && underCeiling(entry)) {
+        if (pastStart(entry) && underCeiling(entry)) {
             add(entry);
         }
     }
@@ -91,7 +107,7 @@ final class EntryWindow {
     }
 
     private void trim() {
-        entries.sort(null);
+        entries.sort(order);
         int kept = 0;
         for (bytes = 0; kept < entries.size() && bytes < capacityBytes; kept++) {
             bytes += weight(entries.get(kept));
@@ -103,8 +119,12 @@ final class EntryWindow {
         }
     }
 
+    private boolean pastStart(Entry entry) {
+        return after == null || order.compare(entry, after) > 0;
+    }
+
     private boolean underCeiling(Entry entry) {
-        return !(ceiling instanceof Entry last) || entry.compareTo(last) <= 0;
+        return !(ceiling instanceof Entry last) || order.compare(entry, last) <= 0;
     }
 
     static long weight(Entry entry) {

@@ -25,6 +25,7 @@ final class OrderedLookup implements ReadAhead.Reads {
     private final Function<List<Entry>, Iterator<Row>> liveRows;
     private final Batches batches;
     private final ReadTrace trace;
+    private final boolean descending;
     private final long windowBytes;
     private @Nullable Entry searchedThrough;
     private int blocks;
@@ -37,7 +38,9 @@ final class OrderedLookup implements ReadAhead.Reads {
             Batches batches,
             ReadTrace trace,
             Entry after,
+            boolean descending,
             long smallRunRows) {
+        this.descending = descending;
         this.finder = finder;
         this.liveRows = liveRows;
         this.batches = batches;
@@ -89,7 +92,7 @@ final class OrderedLookup implements ReadAhead.Reads {
     }
 
     private void nextWindow(Entry after) {
-        EntryWindow window = new EntryWindow(after, windowBytes);
+        EntryWindow window = new EntryWindow(after, descending, windowBytes);
         entries = finder.fill(window, blocks);
         trace.foundCandidates(entries.size());
         next = 0;

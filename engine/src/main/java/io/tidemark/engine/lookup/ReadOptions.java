@@ -26,7 +26,13 @@ public record ReadOptions(
         /** The index's if it covers the lookup, and else by address. */
         CHEAPEST,
         ADDRESS,
-        INDEX
+        INDEX,
+        /** The index's, backwards. */
+        DESCENDING;
+
+        public boolean ofIndex() {
+            return this == INDEX || this == DESCENDING;
+        }
     }
 
     public static final long NO_LIMIT = Long.MAX_VALUE;

@@ -52,7 +52,8 @@ public final class TableReader {
             PageToken start,
             List<Column> columns,
             LongPredicate files,
-            boolean takenWhole) {
+            boolean takenWhole,
+            boolean descending) {
         boolean needsNoValues() {
             return columns.isEmpty() && index.layout() == Layout.SORTED;
         }
@@ -320,17 +321,19 @@ public final class TableReader {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.terms().values()), indexName, index);
         List<Column> columns = columns(state.schema(), options);
-        if (options.order() == ReadOptions.Order.INDEX && index.layout() == Layout.HASH) {
+        if (options.order().ofIndex() && index.layout() == Layout.HASH) {
             throw ErrorCode.INVALID.error(
                     "Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
         }
-        boolean inIndexOrder = options.order() == ReadOptions.Order.INDEX
+        boolean inIndexOrder = options.order().ofIndex()
                 || (options.order() == ReadOptions.Order.CHEAPEST
                         && index.covering()
                         && CoveredRows.possible(index, state.schema(), columns));
-        PageToken start =
-                start(state, options, Objects.hash(state.id(), index.id(), ranges.fingerprint()), inIndexOrder);
-        return new Question(index, ranges, start, columns, files == null ? _ -> true : files, files != null);
+        boolean descending = options.order() == ReadOptions.Order.DESCENDING;
+        int query = Objects.hash(state.id(), index.id(), ranges.fingerprint());
+        PageToken start = start(state, options, descending ? ~query : query, inIndexOrder);
+        return new Question(
+                index, ranges, start, columns, files == null ? _ -> true : files, files != null, descending);
     }
 
     private Iterator<Row> rows(
@@ -416,6 +419,7 @@ public final class TableReader {
                 covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
                 trace,
                 after,
+                question.descending(),
                 smallRunRows);
         return new ReadAhead(readers.scheduler(), room.frugal() ? 0 : Batches.AHEAD, lookup);
     }
@@ -430,6 +434,7 @@ public final class TableReader {
                 Batches.withNoFetch(limit),
                 trace,
                 new Entry(new byte[0], Address.BEFORE_ALL),
+                false,
                 smallRunRows);
         if (!lookup.sortByAddress(after)) {
             trace.note(() -> "There are too many entries to sort by address, so the rows are fetched");

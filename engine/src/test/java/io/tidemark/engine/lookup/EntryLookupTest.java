@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import static io.tidemark.engine.lookup.ReadOptions.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.verify.Verification;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class EntryLookupTest {
     private static final ReadOptions IN_ORDER = LATEST.withOrder(ReadOptions.Order.INDEX);
+    private static final ReadOptions DESCENDING = LATEST.withOrder(ReadOptions.Order.DESCENDING);
     private static final Condition ALL = new Condition.Range(null, null);
 
     private final HandDrivenTable table = new HandDrivenTable();
@@ -63,6 +65,53 @@ class EntryLookupTest {
         assertThat(drain(rest).stream().map(List::getLast))
                 .isEqualTo(LongStream.range(299_990, 300_000).boxed().toList());
         assertThat(rest.stats().indexReads()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aDescendingPageOfOneFrequentValueDoesNotReadItAll() {
+        table.firstImport(List.of(frequent()), _ -> frequent());
+        Condition value = Condition.equalTo(new Object[] {"P"});
+        Answer all = reader.lookup("by_postcode", _ -> value, IN_ORDER.withLimit(3));
+        drain(all);
+        Answer last = reader.lookup("by_postcode", _ -> value, DESCENDING.withLimit(3));
+        assertThat(drain(last)).map(List::getLast).containsExactly(299_999L, 299_998L, 299_997L);
+        assertThat(last.stats().indexReads()).isLessThanOrEqualTo(all.stats().indexReads() + 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"by_postcode", "covering", "by_key"})
+    void descendingPagesAreTheIndexsOrderBackwards(String index) {
+        table.createIndex("covering", "postcode", "version");
+        table.createIndex("by_key", "id", "version");
+        table.upsert(rows(0, 90_000, 0));
+        table.settle();
+        table.upsert(rows(80_000, 95_000, 1));
+        table.commit(List.of(new HandDrivenTable.Batch(List.of(rows(94_000, 96_000, 2)), false)), false);
+        int column = index.equals("by_key") ? 0 : 1;
+        Object[][] all = rows(0, 96_000, 0);
+        Condition some = new Condition.In(IntStream.range(0, 96)
+                .mapToObj(i -> new Object[] {all[i * 1001][column]})
+                .toList());
+
+        for (Condition condition : List.of(ALL, some)) {
+            List<List<Object>> expected =
+                    drain(reader.lookup(index, _ -> condition, IN_ORDER)).reversed();
+            ReadOptions options = DESCENDING.withLimit(expected.size() / 7);
+            Answer page = reader.lookup(index, _ -> condition, options);
+            List<List<Object>> seen = drain(page);
+            String second = page.nextPage().orElseThrow();
+            while (page.nextPage().isPresent()) {
+                page = reader.lookup(
+                        index, _ -> condition, options.withAfter(page.nextPage().get()));
+                seen.addAll(drain(page));
+            }
+            assertThat(seen.equals(expected)).isTrue();
+            assertThatThrownBy(() -> reader.lookup(index, _ -> condition, IN_ORDER.withAfter(second)))
+                    .hasMessageContaining("order");
+        }
+        Answer top = reader.lookup(index, _ -> ALL, DESCENDING.withLimit(1));
+        assertThat(drain(top)).hasSize(1);
+        assertThat(top.stats().indexReads()).isLessThan(8);
     }
 
     private static List<Object[]> frequent() {

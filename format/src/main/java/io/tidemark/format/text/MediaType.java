@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +19,9 @@ public enum MediaType {
             "application/x-jsonlines",
             "application/ndjson"),
     CSV("text/csv", "text/tab-separated-values"),
-    PARQUET("application/vnd.apache.parquet", "application/x-parquet");
+    PARQUET("application/vnd.apache.parquet", "application/x-parquet"),
+    /** Only for replies. */
+    ARROW("application/vnd.apache.arrow.stream");
 
     private final List<String> names;
 
@@ -34,6 +37,10 @@ public enum MediaType {
     public static Optional<MediaType> find(String header) {
         String name = header.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
         return Arrays.stream(values()).filter(type -> type.names.contains(name)).findFirst();
+    }
+
+    public static TidemarkException arrowAsInput() {
+        return ErrorCode.INVALID.error("Cannot take rows as Arrow. Use Parquet, CSV or JSON Lines.");
     }
 
     public static MediaType ofContentType(@Nullable String header) {

@@ -73,6 +73,7 @@ public final class RowInput {
             case CSV -> new CsvRows(input, columns, options, rules, built);
             case JSON, JSON_LINES ->
                 new JsonLines<>(input, options.charset(), new JsonRowReader(columns, rules, built));
+            case ARROW -> throw MediaType.arrowAsInput();
             case PARQUET -> readParquet(buffered(input), UPLOAD, columns);
         };
     }

@@ -25,6 +25,7 @@ public interface RowOutput {
             case JSON_LINES -> JsonOutput.lines(output, columns);
             case CSV -> new CsvOutput(output, columns, options);
             case PARQUET -> new ParquetOutput(output, columns, SHORT_GROUP_BYTES);
+            case ARROW -> new ArrowOutput(output, columns);
         };
     }
 
@@ -53,6 +54,6 @@ public interface RowOutput {
     /** Sends on the rows so far, where the format allows it. */
     void flush();
 
-    /** Ends the output. Only JSON has a place for the fields that follow the rows, such as {@code stats}. */
+    /** Ends the output. JSON has a place for the fields that follow the rows, such as {@code stats}, and Arrow for those of text. */
     void finishWith(Map<String, ?> fields);
 }

@@ -52,6 +52,7 @@ final class PartUpload implements Allowance {
         MediaType format = MediaType.ofContentType(contentType);
         InputRules rules = switch (format) {
             case CSV -> InputProperties.rulesOf(state);
+            case ARROW -> throw MediaType.arrowAsInput();
             case PARQUET -> InputProperties.rulesForParquetOfPrograms(state);
             case JSON, JSON_LINES -> InputProperties.rulesForJsonOfPrograms(state);
         };

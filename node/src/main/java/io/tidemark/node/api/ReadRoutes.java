@@ -93,6 +93,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 "limit",
                 "after",
                 "order",
+                "descending",
                 "count",
                 "addresses",
                 "explain");
@@ -195,6 +196,12 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 .map(ReadRoutes::order)
                 .map(options::withOrder)
                 .orElse(options);
+        if (request.flag("descending")) {
+            if (request.optionalText("order").isPresent() && !options.order().ofIndex()) {
+                throw ErrorCode.INVALID.error("Invalid lookup: descending goes only with the index's order");
+            }
+            options = options.withOrder(ReadOptions.Order.DESCENDING);
+        }
         return request.flag("explain") ? options.withExplain() : options;
     }
 

@@ -95,6 +95,7 @@ final class RowReply {
             return Json.MEDIA_TYPE;
         }
         throw ErrorCode.INVALID.error("Invalid Accept " + accepted
-                + ". Use application/json, application/x-ndjson, text/csv or application/vnd.apache.parquet.");
+                + ". Use application/json, application/x-ndjson, text/csv, application/vnd.apache.parquet or "
+                + MediaType.ARROW.contentType() + ".");
     }
 }
