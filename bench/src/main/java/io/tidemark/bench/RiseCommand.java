@@ -1,8 +1,12 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.rig.Console;
+import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.scenario.FollowedTrial;
 import io.tidemark.bench.scenario.Report;
 import io.tidemark.bench.scenario.RiseScenario;
 import io.tidemark.bench.scenario.Trial;
+import io.tidemark.bench.workload.Workload;
 import io.tidemark.core.ErrorCode;
 import java.time.Duration;
 import java.util.function.Function;
@@ -36,6 +40,24 @@ final class RiseCommand extends ScenarioCommand {
 
     @Option(names = "--list-commits", description = "Add the start and length of every commit to the report.")
     boolean listCommits;
+
+    @Option(names = "--follow", description = "Follow an Iceberg table, and time the commits of its own writers.")
+    boolean follow;
+
+    @Override
+    Report report() {
+        if (!follow) {
+            return super.report();
+        }
+        // Iceberg's writers all know nothing of indexes, yet can delete.
+        traffic.unawarePercent = 0;
+        Workload workload = new Workload(table.shape(), traffic.traffic());
+        Function<Trial, Report> scenario = scenario();
+        try (Rig rig = new Rig(
+                rigOptions.withCatalog(), new Console(command.commandLine().getErr()))) {
+            return FollowedTrial.run(rig, workload, traffic.settings(), scenario);
+        }
+    }
 
     @Override
     Function<Trial, Report> scenario() {

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageType;
+import org.jspecify.annotations.Nullable;
 
 /** The files of the customer's table, in a folder for each day: those that it begins with, and those that writers add. */
 public final class Lake {
@@ -45,22 +46,39 @@ public final class Lake {
         }
     }
 
-    private final ImitatedS3 s3;
+    private interface FileMaker {
+        WrittenFile write(String key, LongStream serials);
+    }
+
+    private final ObjectStore store;
+    private final @Nullable ImitatedS3 s3;
     private final Workload quiet;
     private final List<WrittenFile> firstFiles;
     private final AtomicLong laterBytes = new AtomicLong();
 
-    /** Writes the first files. */
+    /** Writes the first files, which share their payload columns. */
     public Lake(ImitatedS3 s3, Scheduler scheduler, TableShape shape) {
+        this(s3.lake(), s3, scheduler, shape);
+    }
+
+    /** Writes the first files, and all later ones, whole. */
+    public Lake(ObjectStore store, Scheduler scheduler, TableShape shape) {
+        this(store, null, scheduler, shape);
+    }
+
+    private Lake(ObjectStore store, @Nullable ImitatedS3 s3, Scheduler scheduler, TableShape shape) {
+        this.store = store;
         this.s3 = s3;
         this.quiet = new Workload(shape, Traffic.NONE);
-        Template template = template(StockParquet.SPARK, quiet, LongStream.range(0, shape.rowsPerFile()));
+        FileMaker maker = makerLike(StockParquet.SPARK, quiet, LongStream.range(0, shape.rowsPerFile()));
         this.firstFiles = scheduler.map(
                 IntStream.range(0, shape.files()).boxed().toList(),
                 Runtime.getRuntime().availableProcessors(),
                 file -> {
                     long first = (long) file * shape.rowsPerFile();
-                    return template.write(newKey(first, FIRST + file), first);
+                    return maker.write(
+                            newKey(first, FIRST + file),
+                            LongStream.range(first, Math.min(shape.rows(), first + shape.rowsPerFile())));
                 });
     }
 
@@ -89,7 +107,7 @@ public final class Lake {
 
     /** Leaves the table as it began. */
     public void deleteLaterFiles() {
-        s3.delete(Stream.of(DATA, METADATA)
+        delete(Stream.of(DATA, METADATA)
                 .flatMap(folder -> store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location)
                 .filter(key -> !key.contains("/" + FIRST))
@@ -102,8 +120,8 @@ public final class Lake {
     }
 
     IntFunction<WrittenFile> batches(StockParquet writer, Workload workload) {
-        Template template = template(writer, workload, workload.upserts(0));
-        return batch -> counted(template.write(laterKey("batch-" + batch), workload.firstSerial(batch)));
+        FileMaker maker = makerLike(writer, workload, workload.upserts(0));
+        return batch -> counted(maker.write(laterKey("batch-" + batch), workload.upserts(batch)));
     }
 
     /** Writes all of a file's bytes, for rows that have moved and so fit no template. */
@@ -119,24 +137,33 @@ public final class Lake {
     }
 
     ObjectStore store() {
-        return s3.lake();
+        return store;
     }
 
-    void delete(String key) {
-        s3.delete(List.of(key));
+    void delete(List<String> keys) {
+        if (s3 == null) {
+            store.delete(keys);
+        } else {
+            s3.delete(keys);
+        }
     }
 
-    static String uriOf(String key) {
-        return "s3://" + ImitatedS3.LAKE + "/" + key;
+    String uriOf(String key) {
+        return store.uriOf(key);
     }
 
-    static String keyOf(String uri) {
-        return uri.substring(uriOf("").length());
+    String keyOf(String uri) {
+        return uri.substring(uriOf(DATA).length() - DATA.length());
     }
 
-    private Template template(StockParquet writer, Workload workload, LongStream serials) {
-        return new Template(
+    /** For files of as many consecutive rows as these. */
+    private FileMaker makerLike(StockParquet writer, Workload workload, LongStream serials) {
+        if (s3 == null) {
+            return (key, rows) -> writeWhole(key, writer, workload, rows);
+        }
+        Template template = new Template(
                 s3, writer, workload, writeWhole("templates/" + UUID.randomUUID(), writer, workload, serials));
+        return (key, rows) -> template.write(key, rows.findFirst().orElseThrow());
     }
 
     private WrittenFile writeWhole(String key, StockParquet writer, Workload workload, LongStream serials) {

@@ -1,6 +1,7 @@
 package io.tidemark.bench.lake;
 
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
@@ -12,7 +13,7 @@ import org.apache.iceberg.io.PositionOutputStream;
 record LakeFileIO(Lake lake) implements FileIO {
     @Override
     public InputFile newInputFile(String uri) {
-        return new InMemoryInputFile(uri, lake.store().get(Lake.keyOf(uri)));
+        return new InMemoryInputFile(uri, lake.store().get(lake.keyOf(uri)));
     }
 
     @Override
@@ -22,7 +23,7 @@ record LakeFileIO(Lake lake) implements FileIO {
 
     @Override
     public void deleteFile(String uri) {
-        lake.delete(Lake.keyOf(uri));
+        lake.delete(List.of(lake.keyOf(uri)));
     }
 
     @Override
@@ -56,7 +57,7 @@ record LakeFileIO(Lake lake) implements FileIO {
                 public void close() {
                     if (!closed) {
                         closed = true;
-                        io.lake().store().put(Lake.keyOf(location), buffer.toByteArray());
+                        io.lake().store().put(io.lake().keyOf(location), buffer.toByteArray());
                     }
                 }
             };

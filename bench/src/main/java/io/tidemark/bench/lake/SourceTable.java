@@ -88,7 +88,7 @@ public final class SourceTable implements Destination, AutoCloseable {
                         CatalogProperties.URI,
                         catalogUri,
                         CatalogProperties.WAREHOUSE_LOCATION,
-                        Lake.uriOf(Lake.METADATA)));
+                        lake.uriOf(Lake.METADATA)));
         this.name = TableIdentifier.of(
                 "logistics", "shipments_" + UUID.randomUUID().toString().substring(0, 8));
         Schema schema = schemaOf(workload.rows().columns());
@@ -234,7 +234,7 @@ public final class SourceTable implements Destination, AutoCloseable {
 
     private DataFile dataFile(WrittenFile file, long anySerial) {
         return DataFiles.builder(byDay)
-                .withPath(Lake.uriOf(file.key()))
+                .withPath(lake.uriOf(file.key()))
                 .withFormat(FileFormat.PARQUET)
                 .withPartitionValues(List.of(workload.rows().dayOf(anySerial).toString()))
                 .withFileSizeInBytes(file.size())
@@ -268,9 +268,9 @@ public final class SourceTable implements Destination, AutoCloseable {
                         .build());
     }
 
-    private static FileMetadata.Builder deleteFile(WrittenFile file, PartitionSpec spec) {
+    private FileMetadata.Builder deleteFile(WrittenFile file, PartitionSpec spec) {
         return FileMetadata.deleteFileBuilder(spec)
-                .withPath(Lake.uriOf(file.key()))
+                .withPath(lake.uriOf(file.key()))
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(file.size())
                 .withRecordCount(file.footer().getNum_rows());

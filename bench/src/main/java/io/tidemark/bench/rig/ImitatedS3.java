@@ -7,10 +7,7 @@ import io.tidemark.node.local.ClusterOptions;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Stores;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +65,7 @@ public final class ImitatedS3 implements AutoCloseable {
     }
 
     public String catalogUri() {
-        return "jdbc:sqlite:" + dir.resolve("catalog.db") + "?journal_mode=WAL&synchronous=OFF&busy_timeout=10000";
+        return new SourceCatalog(dir).uri();
     }
 
     /** By {@code /bucket/key}. Objects of one folder with the same limit share it. Writes get their share on S3 of it. */
@@ -93,17 +90,10 @@ public final class ImitatedS3 implements AutoCloseable {
         // A node probes its store with a burst that does not shrink with the size of the run.
         gateway.limitPrefixes(_ -> Integer.MAX_VALUE);
         minio.createBucket(bucket);
-        try {
-            Path catalog = Files.writeString(
-                    dir.resolve("catalog.properties"),
-                    "type=jdbc\nuri=" + catalogUri() + "\nwarehouse=s3://" + LAKE + "\n");
-            cluster.store(addressOf(bucket).toString())
-                    .catalog(CATALOG, catalog)
-                    .environment(minio.environment())
-                    .environment(Map.of("AWS_ENDPOINT_URL", gateway.endpoint().toString()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        new SourceCatalog(dir).addTo(cluster);
+        cluster.store(addressOf(bucket).toString())
+                .environment(minio.environment())
+                .environment(Map.of("AWS_ENDPOINT_URL", gateway.endpoint().toString()));
         return addressOf(LAKE);
     }
 

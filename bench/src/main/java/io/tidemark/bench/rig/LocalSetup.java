@@ -34,6 +34,9 @@ final class LocalSetup implements AutoCloseable {
             } else {
                 this.data = options.minio ? startMinio(options, builder, runName) : folders(options);
             }
+            if (options.hasCatalog) {
+                catalog().addTo(builder);
+            }
             data.forEach(place -> builder.allow(place.toString()));
             this.cluster = LocalCluster.up(builder.build());
             teardown.push(cluster::down);
@@ -45,6 +48,10 @@ final class LocalSetup implements AutoCloseable {
 
     Path dir() {
         return dir;
+    }
+
+    SourceCatalog catalog() {
+        return new SourceCatalog(dir.resolve("source"));
     }
 
     List<URI> data() {

@@ -67,9 +67,19 @@ public final class Rig implements AutoCloseable {
                 .map(Stores::openPlain)
                 .toList();
         this.crowd = new Crowd(options.crowd, store, scheduler);
-        this.client = NodeStats.clientOf(servers)
-                .store(options.storeDelay ? DelayedStore.likeS3(store, scheduler) : store)
-                .build();
+        this.client = NodeStats.clientOf(servers).store(asWritersMeet(store)).build();
+    }
+
+    /** With S3's delay, if the run has it. */
+    public ObjectStore asWritersMeet(ObjectStore plain) {
+        return options.storeDelay ? DelayedStore.likeS3(plain, scheduler) : plain;
+    }
+
+    public SourceCatalog catalog() {
+        if (local == null) {
+            throw ErrorCode.INVALID.error("Cannot give a catalog to a cluster that was given by --url");
+        }
+        return local.catalog();
     }
 
     public Scheduler scheduler() {

@@ -97,6 +97,14 @@ public final class RigOptions {
     @Nullable
     Integer cores;
 
+    boolean hasCatalog;
+
+    /** Gives the cluster a {@link SourceCatalog}. */
+    public RigOptions withCatalog() {
+        hasCatalog = true;
+        return this;
+    }
+
     List<String> minioLauncher() {
         return minioCpus == null ? List.of() : List.of("taskset", "-c", minioCpus);
     }

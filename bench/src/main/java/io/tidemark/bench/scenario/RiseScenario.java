@@ -73,7 +73,9 @@ public record RiseScenario(
     /** These come last, so that the first build of young processes is one that commits feel. */
     private static List<IndexBuild.Result> quietBuilds(Trial trial) {
         // Upkeep that ingest has left would slow them.
-        trial.post("/compact");
+        if (!trial.get("").hasNonNull("follows")) {
+            trial.post("/compact");
+        }
         List<IndexBuild.Result> builds = new ArrayList<>();
         while (builds.size() < QUIET_BUILDS) {
             trial.dropAndClean(INDEXES);

@@ -254,6 +254,8 @@ public final class Trial implements AutoCloseable {
         ingest.stop();
         for (IndexKind kind : ready) {
             long start = System.nanoTime();
+            // A followed table may not yet know of the last files.
+            lookups(kind).ask(questions.next(kind), OptionalLong.empty(), start);
             while (get("/indexes/" + kind.indexName()).required("debt_files").asLong() > 0
                     && rig.scheduler().since(start).compareTo(DEBT_PATIENCE) < 0) {
                 rig.scheduler().sleep(Duration.ofMillis(100));
