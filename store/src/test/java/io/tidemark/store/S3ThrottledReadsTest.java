@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.s3.Refusals;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -54,6 +55,16 @@ class S3ThrottledReadsTest {
     void aStoreThatAnswersNobodyIsNotAskedAnyLonger() {
         assertThatThrownBy(() -> store.stat(THROTTLED)).isInstanceOf(TidemarkException.class);
         assertThat(requests).hasValue(ATTEMPTS);
+    }
+
+    @Test
+    void aCallerHearsOfEachRefusalThatTheRetriesHide() {
+        AtomicInteger heard = new AtomicInteger();
+        requests.set(ATTEMPTS - 2);
+
+        assertThat(Refusals.heardBy(heard::incrementAndGet, () -> store.stat(THROTTLED)))
+                .isPresent();
+        assertThat(heard).hasValue(2);
     }
 
     private void answer(HttpExchange exchange) throws IOException {

@@ -58,6 +58,7 @@ public final class S3Clients {
                     configuration
                             .retryStrategy(retries())
                             .addExecutionInterceptor(new DropRefusedConnection())
+                            .addExecutionInterceptor(new Refusals())
                             .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });

@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.isolation.LimitedStore;
+import io.tidemark.engine.isolation.PacedStore;
 import io.tidemark.engine.isolation.UncrowdedStore;
 import io.tidemark.engine.isolation.YieldingScheduler;
 import io.tidemark.engine.task.Lane;
@@ -57,7 +58,7 @@ final class Lanes {
         LimitedStore ofSlots = new LimitedStore(uncrowded(node, PLACES_OF_BUILDS), ofRequests, this::ceiling);
         upkeep = node.with(
                 standstill, new LimitedStore(uncrowded(node, PLACES_OF_UPKEEP), ofRequests, this::ceilingOfUpkeep));
-        build = node.with(standstill, ofSlots);
+        build = node.with(standstill, new PacedStore(ofSlots, forTasks));
         Gauge.builder("tidemark.store.limit", ofSlots::leastLimit).register(node.metrics());
     }
 
