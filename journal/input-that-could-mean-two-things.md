@@ -31,7 +31,7 @@ The price is real: a scan that has such text needs `--guarded-text` to be writte
 
 Making every guessed key a `string` would have been shortest, but then the same rows as Parquet or JSON no longer fit. Refusing `007` in every `long` would refuse the padded ids of a table whose owner declared a number. So the command tells the table which types it guessed.
 Tables that 0.4.0 made with `--from` have no such note, and nothing tells them from declared ones. Counting them as declared let `007` replace `7` there. Counting them as guessed on every route would stop running writers of padded ids in the middle of an upgrade.
-So the command, which made those tables and whose user reads the message, takes a `long` in the key for a guess. Programs are held to it only after `POST T/input` with `guessed`.
+So the command, which made those tables and whose user reads the message, takes a `long` in the key for a guess. At first programs were spared. That left a silent loss in exchange for a refusal that loses nothing and that one command lifts, so every route now doubts a number in such a key. Outside the key, `007` replaces nothing, and is the number that the column's type says.
 `7.0` and spaces around a number still mean 7 everywhere, since data frames and spreadsheets write them so. `1e3` was never a `long`.
 
 The way out is a setting of the table and not an option of each request. That needs no change to a running writer, and no new argument on each of five routes.
@@ -45,6 +45,17 @@ I first refused on every route but JSON Lines over HTTP, whose writers omit null
 For a while all of a program's Parquet was therefore let through, which gave up too much: that script needed only the column that the table's own files keep in their paths. Now only such columns are spared, and they still become null.
 JSON Lines over HTTP is refused only once the owner has asked for it.
 For a table of 0.4.0 nothing says which columns were added. The command, imports and CSV refuse a gap before the file's last column there, which no added column explains. A program's Parquet passes, since its writer may be running through the upgrade.
+
+All three exceptions still wiped values in silence, so the search that I had rejected came back, for just that input (`ReplacedValues`).
+
+| Option for the exceptions | Trouble |
+| --- | --- |
+| Refuse by the file's columns there too | It stops every sparse JSON writer that only inserts, at random, and every writer of an old table that predates an added column. None of those loses anything. |
+| Search inside the commit | It closes the race with other writers, but puts reads before the lock and needs a new field in parts. |
+| **Search at the upload, and refuse if that is too much** | Chosen. Whole rows cost nothing. A value that another writer commits after the upload is replaced, as by any later write. |
+
+The limit that I had feared is real, but it ends in a message that names three ways out. The parameter lies in the content type since 0.4.0 ignores it there, so a writer can get it before the upgrade.
+An old table notes its count of columns when the next one is added, so running writers survive that. Iceberg's writers fill a missing column with nulls themselves, and no server can tell that from a null that was meant. Only `add_files` brings files that lack one.
 
 ## Units
 

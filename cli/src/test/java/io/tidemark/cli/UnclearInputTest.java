@@ -3,8 +3,20 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.client.TableWriter;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.format.text.InputRules;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.change.TableAltered;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -20,10 +32,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input that could mean two things is refused on every route, until someone says which. */
 class UnclearInputTest {
     private static final String PARQUET = "application/vnd.apache.parquet";
+    private static final String JSON_LINES = "application/x-ndjson";
 
     @TempDir
     static Path folder;
@@ -34,8 +49,36 @@ class UnclearInputTest {
 
     @BeforeAll
     static void start() throws IOException {
+        String url;
+        try (Site first = Site.idle(folder)) {
+            url = first.url();
+            first.shell.ok("table create earlier id:long postcode:string status:string --key id");
+        }
+        removeNotesOf("earlier", url);
         site = Site.idle(folder);
         shell = site.shell;
+    }
+
+    /** No request can, and release 0.4.0 kept none. */
+    private static void removeNotesOf(String table, String ownUrl) {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                FolderStore store = new FolderStore(folder.resolve("store"));
+                Server server = new Server(
+                        new NodeContext(
+                                scheduler,
+                                store,
+                                new ReadCache(scheduler, 1 << 20),
+                                (url, _, _) -> {
+                                    throw ErrorCode.UNAVAILABLE.error(url + " has stopped");
+                                },
+                                new SimpleMeterRegistry(),
+                                Settings.DEFAULT),
+                        ownUrl,
+                        new ImportPolicy(List.of(), List.of()))) {
+            server.start();
+            List<String> notes = List.of(InputRules.EXPECTED_PROPERTY, InputRules.GUESSED_PROPERTY);
+            server.execute(table, new AlterTable(new TableAltered(null, Map.of(), notes)));
+        }
     }
 
     @AfterAll
@@ -112,9 +155,51 @@ class UnclearInputTest {
         save("bare", "id:long", "{\"id\": 1}");
         shell.ok("import days lake/days --key id");
         assertThat(upload("days", PARQUET, "lake/bare.parquet")).contains("[status]");
-        assertThat(upload("days", PARQUET, file.toString())).contains("\"part\"");
-        shell.ok("table input days --missing-columns refuse");
         assertThat(upload("days", PARQUET, file.toString())).contains("[day]");
+        save("next", "id:long status:string", "{\"id\": 2, \"status\": \"sent\"}");
+        assertThat(upload("days", PARQUET, "lake/next.parquet")).contains("\"part\"");
+        shell.ok("table input days --missing-columns refuse");
+        assertThat(upload("days", PARQUET, "lake/next.parquet")).contains("[day]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scanned", "hash", "sorted"})
+    void sparseJsonIsRefusedOnlyIfItWouldWipeAValue(String table) throws Exception {
+        shell.ok("table create " + table + " id:long leg:int postcode:string status:string --key id,leg");
+        shell.ok("write " + table + " - --format csv", "id,leg,postcode,status\n1,0,SW1,sent\n2,0,,sent\n");
+        if (!table.equals("scanned")) {
+            shell.ok("index create " + table + " leg,id --layout " + table);
+        }
+        shell.save("wiping.jsonl", "{\"id\": 1, \"leg\": 0, \"status\": \"lost\"}");
+        shell.save("sparse.jsonl", "{\"id\": 2, \"leg\": 0, \"status\": \"lost\"} {\"id\": 0, \"leg\": 1}");
+        assertThat(upload(table, JSON_LINES, "wiping.jsonl")).contains("[postcode]", "missing-columns=null");
+        assertThat(upload(table, JSON_LINES, "sparse.jsonl")).contains("\"part\"");
+        assertThat(upload(table, JSON_LINES + "; missing-columns=null", "wiping.jsonl"))
+                .contains("\"part\"");
+        shell.ok("table input " + table + " --missing-columns null");
+        assertThat(upload(table, JSON_LINES, "wiping.jsonl")).contains("\"part\"");
+    }
+
+    @Test
+    void aTableOfAnEarlierReleaseLosesNoValueAndNoRow() throws Exception {
+        shell.save("whole.csv", "id,postcode,status\n7,SW1,sent\n");
+        shell.save("padded.csv", "id,postcode,status\n007,N1,lost\n");
+        shell.save("first.csv", "id,postcode\n7,N1\n");
+        save("first", "id:long postcode:string", "{\"id\": 7, \"postcode\": \"N1\"}");
+        shell.ok("write earlier whole.csv");
+        assertThat(upload("earlier", "text/csv", "padded.csv")).contains("007", "--declare id");
+        shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status]");
+        shell.fails(ExitCode.INVALID, "import earlier lake/first.parquet", "[status]");
+        assertThat(upload("earlier", "text/csv", "first.csv")).contains("[status]");
+        assertThat(upload("earlier", PARQUET, "lake/first.parquet")).contains("[status]");
+        assertThatThrownBy(() -> commitFile("earlier", "first.parquet")).hasMessageContaining("[status]");
+        shell.ok("write earlier - --format csv", "id,postcode\n8,N1\n");
+
+        shell.ok("table add-column earlier depot:string");
+        shell.ok("write earlier - --format csv", "id,postcode,status,depot\n7,SW1,sent,LHR\n");
+        shell.ok("write earlier whole.csv");
+        shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status]");
+        assertThat(shell.rows("scan earlier")).containsExactly("7,SW1,sent,", "8,N1,,");
     }
 
     @Test

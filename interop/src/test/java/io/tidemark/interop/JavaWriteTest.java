@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.node.http.Lane;
 import java.io.IOException;
@@ -395,6 +396,31 @@ class JavaWriteTest extends WithJavaCatalog {
         assertThat(post(0, "guarded", "{\"updates\": 3}").statusCode()).isEqualTo(400);
         assertThat(cluster.scan("guarded")).isEmpty();
         assertThat(filesIn(other, "data")).hasSize(1);
+    }
+
+    @Test
+    void anAddedFileThatLacksAColumnWipesNoValue() throws IOException {
+        Table table = create("partial", KEYED);
+        table.newAppend().appendFile(file(table, 1, "kept")).commit();
+        assertThatThrownBy(
+                        () -> table.newAppend().appendFile(keyInLake(table, 1)).commit())
+                .isInstanceOf(BadRequestException.class)
+                .hasMessageContaining("[v]");
+        table.newAppend().appendFile(keyInLake(table, 2)).commit();
+        assertThat(cluster.scan("partial")).hasSize(2).contains(List.of("1", "kept"));
+    }
+
+    private static DataFile keyInLake(Table table, int id) throws IOException {
+        DataFile written = StockClients.writeFile(
+                table, IcebergSchemas.columnsOf(table.schema().select("id")), List.<Object[]>of(new Object[] {id}));
+        Path copy = Files.createDirectories(folder.resolve("lake")).resolve("key" + id + ".parquet");
+        try (var bytes = table.io().newInputFile(written.location()).newStream()) {
+            Files.copy(bytes, copy);
+        }
+        return DataFiles.builder(table.spec())
+                .copy(written)
+                .withPath(copy.toUri().toString())
+                .build();
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     private long rows;
     private Consumer<Map<String, String>> onDurations = _ -> {};
+    private BiConsumer<List<String>, List<String>> onLeftOut = (_, _) -> {};
 
     /** Returns the parts, in order. */
     abstract List<String> upload(TableWriter writer, InputRules rules);
@@ -51,6 +53,8 @@ abstract class UploadingCommand extends CommittingCommand {
     @Override
     protected final void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
+        onLeftOut = (written, columns) -> client.post(
+                "/v1/tables/" + table.name() + "/input/check", Map.of("parts", written, "missing", columns));
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             parts = upload(store == null ? table.writer() : table.writer(store), rulesOf(table.info()));
@@ -87,8 +91,14 @@ abstract class UploadingCommand extends CommittingCommand {
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
-                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, rules, onDurations)) {
-                    parts.addAll(uploadRows(writer, kind, read));
+                List<String> leftOut = new ArrayList<>();
+                InputRules reporting = rules.reporting(column -> leftOut.add(column.name()));
+                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, reporting, onDurations)) {
+                    List<String> ofFile = uploadRows(writer, kind, read);
+                    if (rules.expectedColumns() > 0 && !leftOut.isEmpty()) {
+                        onLeftOut.accept(ofFile, leftOut);
+                    }
+                    parts.addAll(ofFile);
                 }
             }
         }

@@ -18,16 +18,30 @@ public final class InputProperties {
 
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
-        boolean replacesRows = table.schema().keyed() && table.files().live().rows() > 0;
+        Stream<Column> guessed = table.following() == null ? unconfirmed(table.header()).stream() : Stream.empty();
         return new InputRules(
                 table.name(),
-                guessed(table.header()).map(Column::name).collect(Collectors.toSet()),
-                replacesRows ? expectedColumns(table.header()).orElse(1) : 0);
+                guessed.map(Column::name).collect(Collectors.toSet()),
+                replacesRows(table) ? expectedColumns(table.header()).orElse(1) : 0);
+    }
+
+    /** The columns whose values no input may lose by leaving them out. The others were added under running writers. */
+    public static List<Column> guardedColumns(TableState table) {
+        List<Column> columns = table.schema().columns();
+        int count = expectedColumns(table.header())
+                .or(() -> Optional.ofNullable(table.header().properties().get(InputRules.EARLIER_PROPERTY))
+                        .map(Integer::valueOf))
+                .orElse(columns.size());
+        return columns.stream().limit(replacesRows(table) ? count : 0).toList();
+    }
+
+    private static boolean replacesRows(TableState table) {
+        return table.schema().keyed() && table.files().live().rows() > 0;
     }
 
     /**
      * Unless the owner has said otherwise, a program's Parquet may lack the columns that the table's own files keep in their
-     * paths, and any of a table that it may have been writing since an earlier release.
+     * paths, and any of a table that it may have been writing since an earlier release. The {@link #guardedColumns} still apply.
      */
     public static InputRules rulesForParquetOfPrograms(TableState table) {
         if (isStrict(table)) {
@@ -85,14 +99,14 @@ public final class InputProperties {
                                 && !PathColumns.isDeclared(table.properties(), column.id())));
     }
 
-    /** What the command takes for guesses. Earlier releases kept no note of theirs, and a wrong one in the key replaces rows. */
+    /** Earlier releases kept no note of their guesses, and a wrong one in the key replaces rows. */
     public static List<Column> unconfirmed(TableHeader table) {
         List<Column> guessed = guessed(table).toList();
         boolean noted = table.properties().containsKey(InputRules.GUESSED_PROPERTY);
         List<Column> key = table.schema().keyColumns();
         return table.schema().columns().stream()
                 .filter(column -> guessed.contains(column)
-                        || (!noted && key.contains(column) && column.type() == Type.Primitive.LONG))
+                        || (!noted && key.contains(column) && InputRules.isNumber(column.type())))
                 .toList();
     }
 

@@ -34,6 +34,8 @@ import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,7 +70,8 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private record Checked(Commit commit, KeyCheck keys) {}
 
-    private record Found(SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay) {}
+    private record Found(
+            SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay, List<Column> leftOut) {}
 
     /** The file of that name, or the data files of a folder. */
     public List<String> filesAt(String place) {
@@ -185,6 +188,12 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         PathSpellings.check(table, offers);
         List<ParquetSource> sources =
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
+        Map<String, List<Column>> leftOut = new HashMap<>();
+        found.stream()
+                .filter(file -> !file.leftOut.isEmpty())
+                .forEach(file -> leftOut.put(file.offer.location(), file.leftOut));
+        new ReplacedValues(table, server.reader(table))
+                .requireNoneLostByFiles(sources, file -> leftOut.getOrDefault(file.location(), List.of()));
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
         boolean checked = unread == KeyCheck.SKIPPED && keys.areQuickToCheck();
         Optional<Duplicate> duplicate = checked ? keys.firstDuplicate((_, _) -> false) : Optional.empty();
@@ -275,19 +284,21 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         + column.name() + "'. Put the file itself there.");
             }
         }
+        List<Column> leftOut = new ArrayList<>();
         try {
             Set<Integer> inPath = schema.columns().stream()
                     .filter(link::names)
                     .map(Column::id)
                     .collect(Collectors.toSet());
-            rules.checkParquet(schema.columns(), file, inPath);
+            rules.reporting(leftOut::add).checkParquet(schema.columns(), file, inPath);
         } catch (TidemarkException unclear) {
             throw link.refuse(unclear.getMessage());
         }
         return new Found(
                 new SharedInspection.Offer(real, binding),
                 RowInput.unitsIn(file),
-                TimesOfDay.unitsIn(file).keySet());
+                TimesOfDay.unitsIn(file).keySet(),
+                List.copyOf(leftOut));
     }
 
     private TimeUnits times(TableState table) {

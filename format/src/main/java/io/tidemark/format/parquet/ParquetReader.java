@@ -76,6 +76,11 @@ public final class ParquetReader {
         return new RowFetch(file, project(columns), room).fetch(ascendingPositions);
     }
 
+    /** Those of the columns that neither the file nor its path has. */
+    public List<Column> lacking(List<Column> columns) {
+        return project(columns).absentColumns();
+    }
+
     private Projection project(List<Column> columns) {
         return new Projection(file.stored().location(), file.footer(), binding, columns);
     }

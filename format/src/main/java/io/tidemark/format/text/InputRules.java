@@ -1,6 +1,7 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Meaning;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -23,12 +25,17 @@ import java.util.stream.IntStream;
  * @param guessed the columns whose type was taken from a file. Nobody has said that 007 is 7 in them, or that a local time is UTC.
  * @param expectedColumns how many of the first columns a file must have, or 0. Later ones were added under running writers.
  * @param spared the ids of columns that a file may lack all the same
+ * @param onLeftOut is told each column that an accepted file lacks
  */
-public record InputRules(String table, Set<String> guessed, int expectedColumns, Set<Integer> spared) {
+public record InputRules(
+        String table, Set<String> guessed, int expectedColumns, Set<Integer> spared, Consumer<Column> onLeftOut) {
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     public static final String GUESSED_PROPERTY = "tidemark.guessed-columns";
     public static final String EXPECTED_PROPERTY = "tidemark.expected-columns";
+
+    /** For a table with no note of its first columns, how many it had before the first was added under level 4. */
+    public static final String EARLIER_PROPERTY = "tidemark.earlier-columns";
 
     public static final String STRICT_PROPERTY = "tidemark.expects-columns-of-programs";
 
@@ -40,7 +47,7 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns,
             + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
 
     public InputRules(String table, Set<String> guessed, int expectedColumns) {
-        this(table, guessed, expectedColumns, Set.of());
+        this(table, guessed, expectedColumns, Set.of(), column -> {});
     }
 
     public static boolean isPadded(String text) {
@@ -63,7 +70,11 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns,
     }
 
     public InputRules sparing(Set<Integer> columnIds) {
-        return new InputRules(table, guessed, expectedColumns, columnIds);
+        return new InputRules(table, guessed, expectedColumns, columnIds, onLeftOut);
+    }
+
+    public InputRules reporting(Consumer<Column> leftOut) {
+        return new InputRules(table, guessed, expectedColumns, spared, leftOut);
     }
 
     /** Throws {@code invalid} if the column's number would not keep what may be a part of this text. */
@@ -87,21 +98,29 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns,
 
     /** @param given takes a column's position */
     public void requireColumns(List<Column> columns, IntPredicate given) {
-        if (expectedColumns == 0) {
-            return;
-        }
         int throughLastGiven =
                 IntStream.range(0, columns.size()).filter(given).max().orElse(0);
-        List<String> missing = IntStream.range(0, Math.min(columns.size(), Math.max(expectedColumns, throughLastGiven)))
+        int required = expectedColumns == 0 ? 0 : Math.max(expectedColumns, throughLastGiven);
+        List<Column> missing = IntStream.range(0, Math.min(columns.size(), required))
                 .filter(i -> !given.test(i) && !spared.contains(columns.get(i).id()))
-                .mapToObj(i -> columns.get(i).name())
+                .mapToObj(columns::get)
                 .toList();
         if (!missing.isEmpty()) {
-            throw ErrorCode.INVALID.error("It lacks the columns " + missing + ". A row replaces the whole older row of"
-                    + " its key, so their values would be lost. Add them to the file. To make them null, give `tidemark"
-                    + " write` --missing-columns null, or run `tidemark table input " + table
-                    + " --missing-columns null` once for all writers.");
+            throw refuseMissing(table, missing, "so their values would be lost");
         }
+        IntStream.range(0, columns.size())
+                .filter(given.negate())
+                .mapToObj(columns::get)
+                .forEach(onLeftOut);
+    }
+
+    public static TidemarkException refuseMissing(String table, List<Column> missing, String danger) {
+        return ErrorCode.INVALID.error("The input lacks the columns "
+                + missing.stream().map(Column::name).toList()
+                + ". A row replaces the whole older row of its key, " + danger
+                + ". Add the columns. To make them null, give"
+                + " `tidemark write` --missing-columns null, or end an upload's content type with '; missing-columns=null',"
+                + " or run `tidemark table input " + table + " --missing-columns null` once for all writers.");
     }
 
     /** @param inPath the ids of the columns that the file's path gives */
@@ -158,7 +177,7 @@ public record InputRules(String table, Set<String> guessed, int expectedColumns,
         return type == Type.Primitive.TIMESTAMP || type == Type.Primitive.TIMESTAMPTZ;
     }
 
-    private static boolean isNumber(Type type) {
+    public static boolean isNumber(Type type) {
         return type == Type.Primitive.LONG || type == Type.Primitive.DOUBLE || type instanceof Type.Decimal;
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.imports.ReplacedValues;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Description;
@@ -175,6 +176,9 @@ public final class TableCommitter {
             ClientFiles files = append.files(context.store(), policy, state.header());
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
+            if (files.deletes().isEmpty()) {
+                new ReplacedValues(state, server.reader(state)).requireNoneLostByAddedFiles(prepared.files());
+            }
             if (append.rivals(state, sender).orElse(null) instanceof WritesSince rivals) {
                 commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());
             } else {

@@ -4,7 +4,9 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.imports.ReplacedValues;
 import io.tidemark.format.schema.Column;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
@@ -12,6 +14,7 @@ import io.tidemark.node.http.Route;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +23,21 @@ import java.util.TreeMap;
 /** Lets a table's owner say what its input means. */
 record InputRoutes(Server server) {
     List<Route> routes() {
-        return List.of(Route.json("POST", Paths.TABLE + "/input", Lane.CONTROL, this::change));
+        return List.of(
+                Route.json("POST", Paths.TABLE + "/input", Lane.CONTROL, this::change),
+                Route.json("POST", Paths.TABLE + "/input/check", Lane.UPLOAD, this::check)
+                        .needing(Access.WRITE));
+    }
+
+    /** For a writer that makes its parts itself, from input that lacks columns. */
+    private Object check(Exchange exchange) {
+        Fields request = exchange.fields("parts", "missing");
+        TableState table = Target.of(server, exchange).table();
+        new ReplacedValues(table, server.reader(table))
+                .requireNoneLostByParts(
+                        request.optionalTexts("parts").orElse(List.of()),
+                        columns(request, "missing", table.header()).orElse(List.of()));
+        return Map.of();
     }
 
     private Object change(Exchange exchange) {

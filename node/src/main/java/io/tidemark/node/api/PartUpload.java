@@ -19,11 +19,14 @@ import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
@@ -34,8 +37,11 @@ final class PartUpload implements Allowance {
     private static final long MOST_PART_BYTES = 256 << 20;
     private static final long STEP_BYTES = 1 << 20;
 
+    private static final Pattern MISSING_ARE_NULL = Pattern.compile("(?i);\\s*missing-columns=\"?null\\b");
+
     private final Exchange exchange;
     private final long poolBytes;
+    private final Set<Column> leftOut = new HashSet<>();
     private long takenBytes;
 
     PartUpload(Exchange exchange) {
@@ -56,7 +62,12 @@ final class PartUpload implements Allowance {
             case PARQUET -> InputProperties.rulesForParquetOfPrograms(state);
             case JSON, JSON_LINES -> InputProperties.rulesForJsonOfPrograms(state);
         };
-        RowInput input = new RowInput(node.scheduler(), rules, onDurations);
+        RowInput input = new RowInput(
+                node.scheduler(),
+                MISSING_ARE_NULL.matcher(contentType).find()
+                        ? rules.allowingMissingColumns()
+                        : rules.reporting(leftOut::add),
+                onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()));
@@ -67,6 +78,11 @@ final class PartUpload implements Allowance {
                             write.apply(readableByAll(state, input.readParquet(store, location, columns, this))));
         }
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
+    }
+
+    /** The columns that the written upload lacked, unless it said that they are null. */
+    Set<Column> leftOut() {
+        return leftOut;
     }
 
     private static Iterator<Object[]> readableByAll(TableState table, Iterator<Object[]> rows) {

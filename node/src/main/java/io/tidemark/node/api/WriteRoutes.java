@@ -12,6 +12,7 @@ import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.engine.imports.ReplacedValues;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.TableSpec;
@@ -86,7 +87,10 @@ record WriteRoutes(
         if (server.sequences(Paths.table(exchange))) {
             server.writes().partBegins();
         }
-        return new PartUpload(exchange).write(context, spool, state, units -> holdToUnits(exchange, units), kind);
+        PartUpload upload = new PartUpload(exchange);
+        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units), kind);
+        new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), upload.leftOut());
+        return part;
     }
 
     private Object durations(Exchange exchange) {

@@ -3,13 +3,17 @@ package io.tidemark.timeline.change;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /** Appends optional columns, which are null in older files. {@code schema} is the whole new schema. */
 public record ColumnAdded(Schema schema) implements Change {
+    private static final int LEVEL_THAT_NOTES_COLUMNS = 4;
+
     @Override
     public Verdict decide(TableState state) {
         List<Column> previous = state.schema().columns();
@@ -28,10 +32,23 @@ public record ColumnAdded(Schema schema) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.header = draft.header.withSchema(schema);
+        draft.header = notingEarlierColumns(draft.header).withSchema(schema);
         draft.note(
                 Event.Kind.ADD_COLUMN,
                 addedTo(draft.before).stream().map(Column::name).collect(Collectors.joining(", ")));
+    }
+
+    /** Running writers may leave out the new columns, so a table must know which those are. */
+    private static TableHeader notingEarlierColumns(TableHeader table) {
+        return table.level() < LEVEL_THAT_NOTES_COLUMNS
+                        || !table.schema().keyed()
+                        || table.properties().containsKey(InputRules.EXPECTED_PROPERTY)
+                        || table.properties().containsKey(InputRules.EARLIER_PROPERTY)
+                ? table
+                : table.withProperties(table.properties()
+                        .plus(
+                                InputRules.EARLIER_PROPERTY,
+                                Integer.toString(table.schema().columns().size())));
     }
 
     private List<Column> addedTo(TableState state) {

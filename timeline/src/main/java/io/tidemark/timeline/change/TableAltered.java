@@ -28,6 +28,7 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
             DistinctKeys.PROPERTY,
             InputRules.GUESSED_PROPERTY,
             InputRules.EXPECTED_PROPERTY,
+            InputRules.EARLIER_PROPERTY,
             InputRules.STRICT_PROPERTY,
             PASSED_LEVELS);
 

@@ -42,6 +42,7 @@ public final class Projection {
     private final Map<Integer, Instant> safeFrom;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
+    private final List<Column> absentColumns = new ArrayList<>();
     private final Deque<Integer> nullLevelsAround = new ArrayDeque<>();
     private final FieldReader[] readers;
 
@@ -70,6 +71,11 @@ public final class Projection {
     /** The file's fields that match none of the columns. */
     public List<String> unusedFields() {
         return unusedFields;
+    }
+
+    /** The columns and nested fields that are null because the file lacks them. */
+    public List<Column> absentColumns() {
+        return absentColumns;
     }
 
     FieldReader reader(int column) {
@@ -103,6 +109,7 @@ public final class Projection {
                 throw new DamagedObjectException(location, "it lacks the required column '" + name + "'");
             } else {
                 bound.add(new FieldReader.Constant(null));
+                absentColumns.add(column);
             }
         }
         for (int i = 0; i < used.length; i++) {
