@@ -301,6 +301,27 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/input/check:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: checkMissingColumns
+      summary: Refuse parts whose rows would replace one that has a value in a column that their input lacked
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                parts: {type: array, items: {type: string}}
+                missing: {type: array, items: {type: string}}
+      responses:
+        "200":
+          description: No value would be lost
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/durations:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:
