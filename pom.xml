@@ -23,6 +23,7 @@
     <module>timeline</module>
     <module>engine</module>
     <module>iceberg</module>
+    <module>delta</module>
     <module>node</module>
     <module>bench</module>
     <module>cli</module>

@@ -3,6 +3,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,19 +28,23 @@ import scala.jdk.javaapi.CollectionConverters;
  *
  * <p>The catalog {@code tidemark} has no settings but its address. {@code manifests} is the same server with planning
  * left to Spark, and {@code lake} is a catalog of plain Iceberg tables in the folder {@code $LAKE}.
+ * After {@code USE spark_catalog}, a Delta table is {@code delta.`PATH`}.
  */
 public final class SqlShell {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String CATALOG = "org.apache.iceberg.spark.SparkCatalog";
 
     public static void main(String[] arguments) throws Exception {
+        // Delta prints notes of its own.
+        PrintStream replies = System.out;
+        System.setOut(System.err);
         SparkSession spark = start(arguments[0] + "/iceberg", arguments.length > 1 ? arguments[1] : "2");
         BufferedReader statements = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String sql = statements.readLine(); sql != null; sql = statements.readLine()) {
             try {
-                System.out.println(sql.startsWith("STREAM ") ? stream(spark, sql.split(" ")) : run(spark, sql));
+                replies.println(sql.startsWith("STREAM ") ? stream(spark, sql.split(" ")) : run(spark, sql));
             } catch (Exception e) {
-                System.out.println(JSON.createObjectNode().put("error", causes(e)));
+                replies.println(JSON.createObjectNode().put("error", causes(e)));
             }
         }
         spark.stop();
@@ -55,7 +60,9 @@ public final class SqlShell {
                 .config("spark.sql.shuffle.partitions", cores)
                 .config("spark.sql.adaptive.enabled", false)
                 .config("spark.sql.session.timeZone", "UTC")
-                .config("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions")
+                .config("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions,io.delta.sql.DeltaSparkSessionExtension")
+                .config("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
+                .config("spark.databricks.delta.snapshotPartitions", 1)
                 .config("spark.sql.defaultCatalog", "tidemark")
                 .config("spark.sql.catalog.tidemark", CATALOG)
                 .config("spark.sql.catalog.tidemark.type", "rest")

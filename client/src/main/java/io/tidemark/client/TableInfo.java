@@ -38,14 +38,21 @@ public record TableInfo(
     }
 
     /**
-     * The Iceberg table that this one follows.
+     * The table that this one follows: an Iceberg table by its catalog and name, or a Delta table by its URI.
      *
      * @param lagSeconds how long ago it was last known to have all of the source's commits
      * @param problem why it cannot catch up, while it cannot
      */
     public record Follows(
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String catalog,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String source,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String delta,
+
             @Nullable Long snapshotId,
             @Nullable Double lagSeconds,
             @Nullable String problem) {}

@@ -128,8 +128,21 @@ public final class TidemarkClient implements AutoCloseable {
      * @param retention how long older snapshots stay readable; null for the default
      */
     public Table follow(String name, String catalog, String source, @Nullable Duration retention) {
-        ObjectNode body =
-                Json.object().put("table", name).put("catalog", catalog).put("source", source);
+        return follow(name, Json.object().put("catalog", catalog).put("source", source), retention);
+    }
+
+    /**
+     * Makes a table that follows a Delta table, and returns when it has that table's latest version.
+     *
+     * @param uri of the table's folder, in a place that the nodes allow
+     * @param retention how long older versions stay readable; null for the default
+     */
+    public Table followDelta(String name, String uri, @Nullable Duration retention) {
+        return follow(name, Json.object().put("delta", uri), retention);
+    }
+
+    private Table follow(String name, ObjectNode source, @Nullable Duration retention) {
+        ObjectNode body = source.put("table", name);
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
         }

@@ -263,7 +263,7 @@ final class FollowBench implements Callable<Integer> {
                 .join();
     }
 
-    private static double sum(LocalCluster cluster, String metric) {
+    static double sum(LocalCluster cluster, String metric) {
         return cluster.nodes().stream()
                 .mapToDouble(node -> Scrape.sum(node.url(), metric))
                 .sum();

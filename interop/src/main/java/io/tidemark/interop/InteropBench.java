@@ -13,7 +13,14 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
-        subcommands = {AppendBench.class, CoveredBench.class, FollowBench.class, SparkBench.class, SqlBench.class})
+        subcommands = {
+            AppendBench.class,
+            CoveredBench.class,
+            DeltaBench.class,
+            FollowBench.class,
+            SparkBench.class,
+            SqlBench.class
+        })
 public final class InteropBench {
     private InteropBench() {}
 

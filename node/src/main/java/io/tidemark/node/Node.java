@@ -3,6 +3,7 @@ package io.tidemark.node;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.delta.DeltaSources;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
@@ -196,8 +197,8 @@ public final class Node implements AutoCloseable {
         metrics.watch(counted, cache);
         IcebergSources sources = new IcebergSources(CatalogFiles.read(options.catalogs), store, imports, scheduler);
         stops.push(sources::close);
-        NodeContext context =
-                new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings).following(sources);
+        NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings)
+                .following(new DeltaSources(sources, store, imports, scheduler, cache));
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         Supplier<Optional<String>> unfitness = Optional::empty;

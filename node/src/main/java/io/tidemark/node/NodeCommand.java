@@ -25,6 +25,8 @@ public final class NodeCommand implements Callable<Integer> {
     private static final Map<String, String> LOG_FORMAT = Map.of(
             "defaultLogLevel", "warn",
             "log.io.tidemark", "info",
+            // Delta Kernel warns of every table that has no checkpoint yet.
+            "log.io.delta", "error",
             "showDateTime", "true",
             "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
             "showThreadName", "false",

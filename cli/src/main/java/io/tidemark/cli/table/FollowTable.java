@@ -7,7 +7,9 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.store.Locations;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,13 +19,22 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "follow",
         description = {
-            "Make a table that follows an Iceberg table in its own catalog, so that it can be indexed while its writers go on.",
-            "The cluster must have been started with --catalog for the catalog, and with --allow for the table's files."
+            "Make a table that follows an Iceberg table in its own catalog, or a Delta table, so that it can be indexed while its writers go on.",
+            "The cluster must have been started with --allow for the table's files, and for Iceberg with --catalog."
         },
-        footer = "  tidemark follow parcels lake.logistics.parcels")
+        footer = {
+            "  tidemark follow parcels lake.logistics.parcels",
+            "  tidemark follow parcels --delta s3://lake/parcels"
+        })
 public final class FollowTable extends TableBoundCommand {
-    @Parameters(index = "1", paramLabel = "CATALOG.NAMESPACE.NAME", description = "The Iceberg table.")
-    private String source;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "CATALOG.NAMESPACE.NAME", description = "The Iceberg table.")
+    private @Nullable String source;
+
+    @Option(
+            names = "--delta",
+            paramLabel = "URI",
+            description = "The folder of a Delta table, in place of an Iceberg table.")
+    private @Nullable String delta;
 
     @Option(
             names = "--retain",
@@ -34,19 +45,38 @@ public final class FollowTable extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        String[] parts = source.split("\\.", 2);
-        if (parts.length < 2 || !parts[1].contains(".")) {
-            throw ErrorCode.INVALID.error("Invalid source '" + source + "'. Write it as CATALOG.NAMESPACE.NAME.");
-        }
-        TableInfo info =
-                client.follow(table.name(), parts[0], parts[1], retention).info();
+        TableInfo info = follow(client, table.name()).info();
         report(info, () -> {
             terminal()
-                    .println(Words.printable("Table " + info.name() + " follows " + source + ". It has "
+                    .println(Words.printable("Table " + info.name() + " follows " + (delta == null ? source : delta)
+                                    + ". It has "
                                     + Words.count(info.storedRows(), "stored row") + " in "
                                     + Words.count(info.files(), "file") + ".")
                             + "\n");
             ShowTable.printColumns(terminal(), info);
         });
+    }
+
+    private Table follow(TidemarkClient client, String name) {
+        if (delta != null && source == null) {
+            return client.followDelta(
+                    name,
+                    Locations.hasScheme(delta)
+                            ? delta
+                            : Path.of(delta)
+                                    .toAbsolutePath()
+                                    .normalize()
+                                    .toUri()
+                                    .toString(),
+                    retention);
+        }
+        if (delta != null || source == null) {
+            throw ErrorCode.INVALID.error("Give either CATALOG.NAMESPACE.NAME or --delta URI");
+        }
+        String[] parts = source.split("\\.", 2);
+        if (parts.length < 2 || !parts[1].contains(".")) {
+            throw ErrorCode.INVALID.error("Invalid source '" + source + "'. Write it as CATALOG.NAMESPACE.NAME.");
+        }
+        return client.follow(name, parts[0], parts[1], retention);
     }
 }

@@ -13,6 +13,7 @@ import io.tidemark.format.schema.ColumnDefinition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -33,7 +34,9 @@ final class ShowTable extends TableBoundCommand {
                             + "; the oldest is " + info.oldestInstant() + ".\n");
             if (info.follows() instanceof TableInfo.Follows follows) {
                 terminal()
-                        .println(Words.printable("It follows " + follows.catalog() + "." + follows.source()
+                        .println(Words.printable("It follows "
+                                        + Objects.requireNonNullElse(
+                                                follows.delta(), follows.catalog() + "." + follows.source())
                                         + (follows.snapshotId() == null ? "" : ", at snapshot " + follows.snapshotId())
                                         + (follows.problem() == null
                                                 ? "."

@@ -12,14 +12,17 @@ import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
 import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.change.SourceNoted;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -173,9 +176,7 @@ public final class Follower {
         boolean looked = false;
         for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
             looked |= snapshot.id() == head.current().id();
-            if (looked
-                    && snapshot.id() != head.current().id()
-                    && head.find(snapshot.id()).isEmpty()) {
+            if (looked && snapshot.id() != head.current().id() && !head.has(snapshot.id())) {
                 return after;
             }
             after = snapshot.instant();
@@ -261,17 +262,21 @@ public final class Follower {
     }
 
     private SourceHead look() {
-        SourceHead head = term.node().sources().look(following().source());
-        following().checkSameSource(head.uuid());
-        return head;
+        return term.node().sources().look(following().source()).seenBy(term.state());
     }
 
     private void reach(SourceHead head) {
+        Following.Notes notes = new Following.Notes(head.memory(), head.unreadable());
+        // No read may find a column both left out and not noted.
+        Map<String, String> meanwhile = new TreeMap<>(following().noted().unreadable());
+        meanwhile.putAll(notes.unreadable());
+        note(new Following.Notes(notes.memory(), meanwhile));
         reusedNames.expect(head);
         if (!head.schema().equals(term.state().schema())) {
-            retyped |= Retyping.between(term.state().schema(), head.schema());
+            retyped |= Retyping.between(term.state().schema(), head);
             term.record(new SchemaFollowed(head.schema()));
         }
+        note(notes);
         new NestedIncludes(term).leaveOut();
         if (mirror == null) {
             mirror = new Mirror(term, room);
@@ -298,6 +303,16 @@ public final class Follower {
             retakeWanted = false;
             mirror.retakeChangedFiles(head);
         }
+    }
+
+    private void note(Following.Notes notes) {
+        if (notes.equals(following().noted())) {
+            return;
+        }
+        if (!isAtLevel4(term.state())) {
+            notes.requireReadable(null);
+        }
+        term.record(new SourceNoted(notes));
     }
 
     private void report(@Nullable String problem) {

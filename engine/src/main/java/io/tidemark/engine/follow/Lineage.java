@@ -21,6 +21,17 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
 
     /** Oldest first, and ending with the current snapshot. Empty if the table is up to date. */
     List<Turn> pending() {
+        return head.after(position)
+                .map(line -> line.stream()
+                        .map(snapshot -> new Turn(
+                                snapshot,
+                                snapshot.timeMillis(),
+                                snapshot.equals(line.getFirst()) && snapshot.parentId() != position.id()))
+                        .toList())
+                .orElseGet(this::byLog);
+    }
+
+    private List<Turn> byLog() {
         List<Logged> log = head.log();
         int known = lastIndex(log, this::isPosition);
         if (known == log.size() - 1) {

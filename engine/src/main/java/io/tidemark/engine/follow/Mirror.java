@@ -362,7 +362,10 @@ final class Mirror {
                     () -> unindexed && shares.size() > term.board().slots() && indexedDeletes.canServe(equalities);
             Map<Long, VectorRef> vectors = new TreeMap<>();
             for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares), overtaken)) {
-                if (!complete && !deletes.revived().isEmpty()) {
+                // One step by name brings the whole vector of each file that it touches.
+                if (!complete
+                        && !deletes.revived().isEmpty()
+                        && !(differences.size() == 1 && differences.getFirst().byName())) {
                     return false;
                 }
                 Map<Long, Long> renewed = new HashMap<>();

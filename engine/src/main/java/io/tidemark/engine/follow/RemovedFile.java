@@ -41,7 +41,7 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
 
     private boolean isInAListedSnapshot(DataFile file, SourceHead head) {
         return state.snapshots().subMap(file.addedAt(), file.removedAt()).values().stream()
-                .anyMatch(snapshot -> head.find(snapshot.id()).isPresent());
+                .anyMatch(snapshot -> head.has(snapshot.id()));
     }
 
     static boolean isOther(ParquetSource followed, ObjectInfo found) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 
@@ -7,10 +8,12 @@ import io.tidemark.format.schema.Type;
 final class Retyping {
     private Retyping() {}
 
-    static boolean between(Schema before, Schema now) {
+    static boolean between(Schema before, SourceHead now) {
         return before.columns().stream()
-                .anyMatch(old -> now.columns().stream()
-                        .anyMatch(column -> column.id() == old.id() && !keepsValues(old.type(), column.type())));
+                .anyMatch(old -> now.schema().columns().stream()
+                        .anyMatch(column -> column.id() == old.id()
+                                && !keepsValues(old.type(), column.type())
+                                && !now.widens(old.type(), column.type())));
     }
 
     private static boolean keepsValues(Type from, Type to) {

@@ -31,6 +31,7 @@ final class Round {
     private final List<Deletion> deletions = new ArrayList<>();
     private final NavigableMap<Long, Newcomer> newcomers = new TreeMap<>();
     private final Map<Long, Integer> removedIn = new HashMap<>();
+    private final NamedChanges named = new NamedChanges();
     private LiveFiles live;
 
     Round(TableState before, LiveFiles live) {
@@ -40,10 +41,11 @@ final class Round {
 
     /** @param footers of the added data files */
     void addStep(
-            SourceSnapshot snapshot,
-            long sinceMillis,
-            Difference difference,
-            Function<SourceFile, ParquetSource> footers) {
+            SourceSnapshot snapshot, long sinceMillis, Difference stated, Function<SourceFile, ParquetSource> footers) {
+        Difference difference = stated.byName()
+                ? named.resolve(
+                        stated, name -> live.named(name).findFirst().map(entry -> target(entry.id(), null)), footers)
+                : stated;
         steps.add(new SnapshotsFollowed.Step(snapshot, sinceMillis, new ArrayList<>(), new ArrayList<>()));
         for (SourceFile file : difference.removed()) {
             if (file.holdsRows()) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.source;
 
+import io.tidemark.core.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,8 +11,18 @@ import java.util.function.Function;
  * What a snapshot changed, in data files and delete files alike.
  *
  * @param standing delete files that were there before, and may apply to the added data files
+ * @param byName the source knows a file by its name alone, and keeps all its deleted rows in one vector. So a removal need not have the
+ *     file's provenance, and a file that is already there may be added again.
  */
-public record Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing) {
+public record Difference(
+        List<SourceFile> added,
+        List<SourceFile> removed,
+        List<SourceFile> standing,
+        @Since(4) boolean byName) {
+    public Difference(List<SourceFile> added, List<SourceFile> removed, List<SourceFile> standing) {
+        this(added, removed, standing, false);
+    }
+
     public int size() {
         return added.size() + removed.size() + standing.size();
     }

@@ -1,8 +1,12 @@
 package io.tidemark.engine.source;
 
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,6 +16,27 @@ public interface SourceHead {
     record Logged(long snapshotId, long sinceMillis) {}
 
     String uuid();
+
+    /** The same for a table that follows the source. Throws {@code invalid} if another source has taken that one's place. */
+    default SourceHead seenBy(TableState state) {
+        Objects.requireNonNull(state.following()).checkSameSource(uuid());
+        return this;
+    }
+
+    /** What the table is to keep for the next {@link #seenBy}, since the source could not tell it cheaply. */
+    default String memory() {
+        return "";
+    }
+
+    /** Why some columns or fields are left out of the schema, by their paths. */
+    default Map<String, String> unreadable() {
+        return Map.of();
+    }
+
+    /** Whether files of one type are read as the other, beyond the widenings that every format has. */
+    default boolean widens(Type from, Type to) {
+        return false;
+    }
 
     /** With no key, and with every column optional, since the source may make it so at any time. */
     Schema schema();
@@ -28,6 +53,15 @@ public interface SourceHead {
 
     /** Empty once the source has expired it. */
     Optional<SourceSnapshot> find(long snapshotId);
+
+    default boolean has(long snapshotId) {
+        return find(snapshotId).isPresent();
+    }
+
+    /** The snapshots to follow next, oldest first, if the source has one line of them. Otherwise the log must tell. */
+    default Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
+        return Optional.empty();
+    }
 
     /** Oldest first, as far back as the source remembers. It ends with the current snapshot. */
     List<Logged> log();

@@ -42,6 +42,11 @@ public interface Sources {
     /** Needs no catalog, and makes no request. The layout is that of a {@link SourceHead}. */
     SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache);
 
+    /** The part of these that reads Iceberg's catalogs. */
+    default Sources catalogs() {
+        return this;
+    }
+
     /** Those of a table's own manifests and delete files that name a file outside the store which the state lacks. */
     default List<String> namingOtherFiles(List<ObjectInfo> metadata, TableState state, ParquetFiles parquet) {
         return List.of();

@@ -37,6 +37,11 @@ public final class FollowedTable {
 
     private FollowedTable(
             Server server, IcebergSources sources, TableState state, Following following, String incoming) {
+        if (following.source().delta()) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot serve table '" + state.name() + "' through /iceberg: it follows the Delta table "
+                            + following.source() + ". Use a lookup or a scan, or read that table with a Delta client.");
+        }
         this.incoming = incoming;
         this.server = server;
         this.sources = sources;
@@ -47,7 +52,7 @@ public final class FollowedTable {
 
     /** Empty for a table of our own. It takes no request to the store to find that out. */
     public static Optional<FollowedTable> open(NodeContext context, Server server, String name) {
-        if (!(context.sources() instanceof IcebergSources sources) || !server.follows(name)) {
+        if (!(context.sources().catalogs() instanceof IcebergSources sources) || !server.follows(name)) {
             return Optional.empty();
         }
         TableState state = server.table(name);

@@ -1,5 +1,7 @@
 package io.tidemark.interop.source;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -30,6 +32,7 @@ public final class ParcelSource {
     private final Table table;
     private final SourceFiles writer;
     private final int rowsPerFile;
+    private final List<DataFile> written = Collections.synchronizedList(new ArrayList<>());
     private int files;
     private long deleted;
 
@@ -91,6 +94,13 @@ public final class ParcelSource {
                 ::commit;
     }
 
+    /** The data files that were written since the last call. */
+    public List<DataFile> takeWritten() {
+        List<DataFile> taken = List.copyOf(written);
+        written.clear();
+        return taken;
+    }
+
     /** Keeps the metadata file at one size, and so the time of a commit. */
     public void expireSnapshots() {
         table.expireSnapshots()
@@ -101,9 +111,11 @@ public final class ParcelSource {
     }
 
     private DataFile write(int file) {
-        return writer.data(LongStream.range((long) file * rowsPerFile, (file + 1L) * rowsPerFile)
+        DataFile made = writer.data(LongStream.range((long) file * rowsPerFile, (file + 1L) * rowsPerFile)
                 .mapToObj(row ->
                         new Object[] {idOf(row), file / FILES_PER_DAY, "P" + Math.floorMod(idOf(row) >> 20, POSTCODES)})
                 .toList());
+        written.add(made);
+        return made;
     }
 }

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.schema.Values;
-import io.tidemark.iceberg.follow.NewFollowers;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -24,7 +24,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tables that follow an Iceberg table in its own catalog. */
+/** Tables that follow an Iceberg table in its own catalog, or a Delta table. */
 record FollowRoutes(NodeContext context, Server server) {
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
@@ -35,10 +35,12 @@ record FollowRoutes(NodeContext context, Server server) {
     /** What a followed table's description says about its source. */
     static ObjectNode view(Following following, Optional<Duration> lag) {
         SourceSnapshot position = following.position();
-        return Json.object()
-                .put("catalog", following.source().catalog())
-                .put("source", following.source().table())
-                .put("snapshot_id", position == null || position.id() == SourceSnapshot.NO_ID ? null : position.id())
+        SourceName source = following.source();
+        ObjectNode named = source.delta()
+                ? Json.object().put("delta", source.table())
+                : Json.object().put("catalog", source.catalog()).put("source", source.table());
+        return named.put(
+                        "snapshot_id", position == null || position.id() == SourceSnapshot.NO_ID ? null : position.id())
                 .put("lag_seconds", lag.map(time -> time.toMillis() / 1000.0).orElse(null))
                 .put("problem", following.problem());
     }
@@ -61,8 +63,17 @@ record FollowRoutes(NodeContext context, Server server) {
     }
 
     private Object follow(Exchange exchange) {
-        Fields request = exchange.fields("table", "catalog", "source", "retain_seconds");
-        SourceName source = new SourceName(request.text("catalog"), request.text("source"));
+        Fields request = exchange.fields("table", "catalog", "source", "delta", "retain_seconds");
+        boolean delta = request.value("delta").isPresent();
+        if (delta
+                == (request.value("catalog").isPresent()
+                        || request.value("source").isPresent())) {
+            throw ErrorCode.INVALID.error(
+                    "Give either catalog and source for an Iceberg table, or delta for a Delta table");
+        }
+        SourceName source = delta
+                ? SourceName.ofDelta(request.text("delta"))
+                : new SourceName(request.text("catalog"), request.text("source"));
         Retention retention = Retention.DEFAULT.withInstantSeconds(
                 request.integer("retain_seconds", 0).orElse(Retention.DEFAULT.instantSeconds()));
         String name = request.text("table");

@@ -52,6 +52,7 @@ final class ReadTarget {
      */
     Optional<Long> snapshotRead(long instant, @Nullable List<String> columns, @Nullable String index) {
         SourceView source = server.source(table());
+        source.requireReadable(columns);
         if (!latest) {
             source.requireSameColumns(instant, snapshotNamed, columns, index);
         }

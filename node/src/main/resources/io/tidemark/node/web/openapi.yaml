@@ -53,7 +53,7 @@ paths:
   /v1/follows:
     post:
       operationId: follow
-      summary: Make a table that follows an Iceberg table in its own catalog
+      summary: Make a table that follows an Iceberg table in its own catalog, or a Delta table
       parameters: [{$ref: "#/components/parameters/request"}]
       requestBody:
         required: true
@@ -62,11 +62,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [table, catalog, source]
+              required: [table]
               properties:
                 table: {type: string}
                 catalog: {type: string, description: One that the nodes were started with}
                 source: {type: string, description: namespace.name}
+                delta: {type: string, description: "The URI of a Delta table, in place of catalog and source"}
                 retain_seconds: {type: integer, minimum: 0, default: 3600}
       responses:
         "200": {$ref: "#/components/responses/Table"}
@@ -836,6 +837,7 @@ components:
           properties:
             catalog: {type: string}
             source: {type: string}
+            delta: {type: string}
             snapshot_id: {type: [integer, "null"], format: int64}
             lag_seconds: {type: [number, "null"]}
             problem: {type: [string, "null"]}

@@ -6,7 +6,7 @@ import { bytes, clock, count, element, grid, millis, moment, note, problem, show
 
 /**
  * @typedef {{time: string, from: string, to: string | null, handed_over: boolean}} Takeover
- * @typedef {{catalog: string, source: string, lag_seconds: number | null, problem: string | null}} Source
+ * @typedef {{catalog?: string, source?: string, delta?: string, lag_seconds: number | null, problem: string | null}} Source
  * @typedef {{name: string, id: string, key: string[], instant: number, oldest_instant: number, files: number, stored_rows: number,
  *   bytes: number, retained_bytes: number, unsettled_keys: number, sequencer: string | null, feature_level: number,
  *   last_takeover: Takeover | null, follows?: Source | null, indexes: import("./indexes.js").Index[]}} Table
@@ -18,7 +18,7 @@ function showFacts(table) {
   const source = table.follows;
   const facts = {
     ...(source && {
-      Follows: `${source.catalog}.${source.source}`,
+      Follows: source.delta ?? `${source.catalog}.${source.source}`,
       "Behind its source": source.lag_seconds === null ? "unknown" : span(source.lag_seconds),
     }),
     Key: table.key.join(", ") || "none",

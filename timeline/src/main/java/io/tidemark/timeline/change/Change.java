@@ -36,6 +36,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = FollowingBegun.class, name = "following-begun"),
     @JsonSubTypes.Type(value = FollowingTroubled.class, name = "following-troubled"),
     @JsonSubTypes.Type(value = NamesReused.class, name = "names-reused"),
+    @JsonSubTypes.Type(value = SourceNoted.class, name = "source-noted"),
     @JsonSubTypes.Type(value = PathsSpelled.class, name = "paths-spelled"),
     @JsonSubTypes.Type(value = SourceCompared.class, name = "source-compared"),
     @JsonSubTypes.Type(value = SchemaFollowed.class, name = "schema-followed"),

@@ -4,7 +4,7 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
 
-/** Makes a new table the mirror of an Iceberg table. */
+/** Makes a new table the mirror of an Iceberg or Delta table. */
 public record FollowingBegun(SourceName source, String uuid) implements Change {
     @Override
     public Verdict decide(TableState state) {

@@ -2,15 +2,17 @@ package io.tidemark.timeline.state;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * How far a table has followed the Iceberg table that it mirrors.
+ * How far a table has followed the table that it mirrors.
  *
  * @param uuid tells the source from a later table of the same name
  * @param position the last snapshot followed; null before the first
@@ -28,7 +30,8 @@ public record Following(
         @Nullable String problem,
         @Since(4) boolean spelled,
         @Since(4) long comparedAt,
-        @Since(4) @Nullable Map<String, Reuse> reusedNames) {
+        @Since(4) @Nullable Map<String, Reuse> reusedNames,
+        @Since(4) @Nullable Notes notes) {
     private static final int WIDEST_PRECISION = 38;
 
     /**
@@ -37,23 +40,53 @@ public record Following(
      */
     public record Reuse(int columnId, long noticedAt, long lastSnapshot) {}
 
+    /**
+     * @param memory only the source's reader understands it
+     * @param unreadable why the table lacks some of the source's columns or fields, by their paths
+     */
+    public record Notes(String memory, Map<String, String> unreadable) {
+        static final Notes NONE = new Notes("", Map.of());
+
+        /** Throws {@code invalid} if a read of these columns, or with null of all, needs one that the table lacks. */
+        public void requireReadable(@Nullable List<String> columns) {
+            unreadable.forEach((path, why) -> {
+                if (columns == null || columns.stream().anyMatch(name -> (path + ".").startsWith(name + "."))) {
+                    throw ErrorCode.INVALID.error(
+                            "Cannot read the source's column '" + path + "': " + why + ". Name only other columns.");
+                }
+            });
+        }
+    }
+
     public Following(SourceName source, String uuid) {
-        this(source, uuid, null, TreePMap.empty(), null, false, 0, null);
+        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null);
     }
 
     public void checkSameSource(String foundUuid) {
         if (!foundUuid.equals(uuid)) {
-            throw ErrorCode.INVALID.error(
-                    source + " was dropped, and another table has its name. Drop this table and follow that one.");
+            throw replaced();
         }
     }
 
+    public TidemarkException replaced() {
+        return ErrorCode.INVALID.error(source + " was dropped, and another table has its "
+                + (source.delta() ? "place" : "name") + ". Drop this table and follow that one.");
+    }
+
+    public Notes noted() {
+        return Objects.requireNonNullElse(notes, Notes.NONE);
+    }
+
+    public Following withNotes(Notes changed) {
+        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, changed);
+    }
+
     public Following withProblem(@Nullable String changed) {
-        return new Following(source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames);
+        return new Following(source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames, notes);
     }
 
     public Following at(SourceSnapshot reached, TreePMap<Long, Provenance> live) {
-        return new Following(source, uuid, reached, live, problem, spelled, comparedAt, reusedNames);
+        return new Following(source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes);
     }
 
     public Following withSpellings(Map<Long, Long> spellings) {
@@ -63,15 +96,15 @@ public record Following(
                     file.getKey(),
                     Objects.requireNonNull(all.get(file.getKey())).withSpelling(file.getValue()));
         }
-        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames);
+        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames, notes);
     }
 
     public Following withComparedAt(long instant) {
-        return new Following(source, uuid, position, provenances, problem, spelled, instant, reusedNames);
+        return new Following(source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes);
     }
 
     public Following withReusedNames(Map<String, Reuse> names) {
-        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, names);
+        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, names, notes);
     }
 
     public @Nullable Reuse reuseOf(Column column) {

@@ -80,7 +80,7 @@ public final class SourceView {
     public long instantOf(long snapshotId) {
         if (!followed()) {
             throw ErrorCode.INVALID.error(
-                    "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no Iceberg table. Give at.");
+                    "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no other table. Give at.");
         }
         return findInstant(snapshotId)
                 .orElseThrow(
@@ -128,6 +128,13 @@ public final class SourceView {
         return Optional.ofNullable(state.snapshots().floorEntry(instant))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
+    }
+
+    /** See {@link Following.Notes#requireReadable}. */
+    public void requireReadable(@Nullable List<String> columns) {
+        if (table.known().following() instanceof Following following) {
+            following.noted().requireReadable(columns);
+        }
     }
 
     /**
@@ -208,8 +215,7 @@ public final class SourceView {
 
     private Optional<SourceComparison.Findings> compare(TableState state, long instant, TakeCensus.Depth depth) {
         Following following = Objects.requireNonNull(state.following());
-        SourceHead head = host.node().sources().look(following.source());
-        following.checkSameSource(head.uuid());
+        SourceHead head = host.node().sources().look(following.source()).seenBy(state);
         return new SourceComparison(host.node(), host.board(), host.lifetime(), state).compare(head, instant, depth);
     }
 

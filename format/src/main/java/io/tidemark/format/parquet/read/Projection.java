@@ -122,7 +122,8 @@ public final class Projection {
 
     private Object valueOf(Column column, String constant) {
         try {
-            return Values.parse(column.type(), constant);
+            return Values.parse(
+                    column.type(), binding.names() == null ? constant : Conversions.widening(constant, column.type()));
         } catch (TidemarkException e) {
             throw new DamagedObjectException(
                     location, "its partition's value does not fit '" + column.name() + "'. " + e.getMessage(), e);
@@ -178,7 +179,9 @@ public final class Projection {
         }
         if (field.shape() == Shape.FLAT) {
             Leaf leaf = field.firstLeaf();
-            Conversion conversion = Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
+            Conversion conversion = binding.names() != null && binding.revision() > 0
+                    ? Conversions.widening(leaf, type)
+                    : Conversions.of(binding.revision() == 0 ? leaf.withoutTimeUnit() : leaf, type);
             if (conversion == null) {
                 throw wrongType(column, field, name);
             }

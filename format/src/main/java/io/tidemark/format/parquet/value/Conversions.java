@@ -2,8 +2,10 @@ package io.tidemark.format.parquet.value;
 
 import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.schema.Type;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,25 @@ public final class Conversions {
             case DOUBLE ->
                 kind == Kind.DOUBLE || kind == Kind.FLOAT || kind == Kind.FLOAT16 ? new FloatingConversion(true) : null;
         };
+    }
+
+    /** As {@link #of}, for a followed table's file. A Delta table has two more widenings. */
+    public static @Nullable Conversion widening(Leaf leaf, Type type) {
+        Kind kind = leaf.meaning().kind();
+        if (kind == Kind.INT32 && type == Type.Primitive.DOUBLE) {
+            return new Boxed(type, (bytes, start, length) -> (double) LittleEndian.getInt(bytes, start));
+        }
+        return kind == Kind.DATE && type == Type.Primitive.TIMESTAMP
+                ? new Boxed(
+                        type,
+                        (bytes, start, length) -> LocalDate.ofEpochDay(LittleEndian.getInt(bytes, start))
+                                .atStartOfDay())
+                : of(leaf, type);
+    }
+
+    /** Likewise for the text of a partition's value. */
+    public static String widening(String constant, Type type) {
+        return type == Type.Primitive.TIMESTAMP && !constant.contains(":") ? constant + "T00:00" : constant;
     }
 
     /**

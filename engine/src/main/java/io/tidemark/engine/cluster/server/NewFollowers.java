@@ -1,11 +1,9 @@
-package io.tidemark.iceberg.follow;
+package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.cluster.server.Caller;
-import io.tidemark.engine.cluster.server.FreeName;
-import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.state.Names;
@@ -15,11 +13,16 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 
-/** Makes a table that follows an Iceberg table. It gets its name only once it has the source's current snapshot. */
+/** Makes a table that follows an Iceberg or Delta table. It gets its name only once it has the source's current snapshot. */
 public record NewFollowers(NodeContext context, Server server) {
     public TableState create(String table, SourceName source, Retention retention, Caller caller) {
         Names.check("table", table);
-        if (!source.table().matches("[^./]+(\\.[^./]+)+")) {
+        if (FeatureLevel.neededBy(source) > server.levelOfNewTables()) {
+            throw ErrorCode.REFUSED.error("Cannot follow a Delta table yet: that needs feature level "
+                    + FeatureLevel.neededBy(source) + ", and the cluster is at level " + server.levelOfNewTables()
+                    + ". The level rises once every node has been upgraded.");
+        }
+        if (!source.delta() && !source.table().matches("[^./]+(\\.[^./]+)+")) {
             throw ErrorCode.INVALID.error("Invalid source '" + source.table() + "': write it as namespace.name");
         }
         FreeName vacancy = server.vacancy(table, caller);

@@ -1,0 +1,171 @@
+package io.tidemark.delta;
+
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A table's latest version in the engine's terms. A snapshot's id is its version. */
+final class DeltaHead implements SourceHead {
+    private final DeltaLog log;
+    private final DeltaLog.Latest latest;
+    private final List<Commit> commits;
+    private final NameHistory names;
+    private volatile @Nullable Long oldestVersion;
+
+    /** @param commits those that a follower may take one by one, up to the latest */
+    DeltaHead(DeltaLog log, DeltaLog.Latest latest, List<Commit> commits, NameHistory names) {
+        this.log = log;
+        this.latest = latest;
+        this.commits = commits;
+        this.names = names;
+    }
+
+    /**
+     * REPLACE and RESTORE change a table's id, and a log that is put back to a backup keeps it. So the followed commit shows that
+     * this is the same table, and the id only once that has been cleaned away.
+     */
+    @Override
+    public SourceHead seenBy(TableState state) {
+        Following following = Objects.requireNonNull(state.following());
+        Commit last = commits.getLast();
+        SortedMap<Long, Schema> changes = new TreeMap<>(Map.of(last.version(), schema()));
+        if (!(following.position() instanceof SourceSnapshot position)) {
+            return new DeltaHead(log, latest, commits, NameHistory.NONE.through(uuid(), 0, 0, changes));
+        }
+        NameHistory before = DeltaJson.read(following.noted().memory(), NameHistory.class);
+        List<Commit> since = log.since(position.id(), latest);
+        if (since.getFirst().version() > position.id()
+                ? !before.tableId().equals(uuid())
+                : !since.getFirst().mark().equals(Commit.Mark.parse(position.listing()))) {
+            throw following.replaced();
+        }
+        // Versions that had a feature which we cannot honour are passed over.
+        List<Commit> readable = since.stream()
+                                .anyMatch(commit -> commit.protocol() instanceof Protocol protocol
+                                        && protocol.objection().isPresent())
+                        || since.getFirst().version() > position.id() + 1
+                ? List.of(last)
+                : since;
+        for (Commit commit : readable) {
+            if (commit.version() > position.id() && commit.metadata() instanceof Commit.Metadata metadata) {
+                changes.put(
+                        commit.version(), log.table().reading(metadata::columns).schema());
+            }
+        }
+        long oldest = state.snapshots().firstEntry().getValue().id();
+        return new DeltaHead(log, latest, readable, before.through(uuid(), oldest, position.id(), changes));
+    }
+
+    @Override
+    public Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
+        return Optional.of(commits.stream()
+                .filter(commit -> commit.version() > followed.id())
+                .map(Commit::snapshot)
+                .toList());
+    }
+
+    @Override
+    public String memory() {
+        return DeltaJson.text(names);
+    }
+
+    @Override
+    public String uuid() {
+        return String.valueOf(latest.metadata().id());
+    }
+
+    @Override
+    public Schema schema() {
+        return latest.columns().schema();
+    }
+
+    @Override
+    public Map<String, String> unreadable() {
+        return latest.columns().unreadable();
+    }
+
+    @Override
+    public boolean widens(Type from, Type to) {
+        return switch (to) {
+            case Type.Primitive.DOUBLE -> from == Type.Primitive.INT;
+            case Type.Primitive.TIMESTAMP -> from == Type.Primitive.DATE;
+            case Type.Decimal(int precision, int scale) ->
+                switch (from) {
+                    case Type.Primitive.INT -> widens(new Type.Decimal(10, 0), to);
+                    case Type.Primitive.LONG -> widens(new Type.Decimal(19, 0), to);
+                    case Type.Decimal narrow ->
+                        scale >= narrow.scale() && precision - scale >= narrow.precision() - narrow.scale();
+                    default -> false;
+                };
+            default -> false;
+        };
+    }
+
+    @Override
+    public String layout(boolean spelled) {
+        return new DeltaLayout(
+                        log.table().place(),
+                        latest.metadata().mapping().equals("id")
+                                ? latest.columns().storedNames()
+                                : null)
+                .text();
+    }
+
+    @Override
+    public SourceSnapshot current() {
+        return commits.getLast().snapshot();
+    }
+
+    @Override
+    public Optional<SourceSnapshot> find(long version) {
+        if (!has(version)) {
+            return Optional.empty();
+        }
+        long place = version - commits.getFirst().version();
+        return (place < 0 ? log.find(version) : Optional.of(commits.get((int) place))).map(Commit::snapshot);
+    }
+
+    @Override
+    public boolean has(long version) {
+        if (version >= commits.getFirst().version()) {
+            return version <= commits.getLast().version();
+        }
+        long oldest = Objects.requireNonNullElseGet(oldestVersion, log::oldestVersion);
+        oldestVersion = oldest;
+        return version >= oldest;
+    }
+
+    /** A commit says what it changed, so nothing of the one before is needed. */
+    @Override
+    public boolean stillHas(SourceSnapshot followed) {
+        return true;
+    }
+
+    @Override
+    public List<Logged> log() {
+        return commits.stream()
+                .map(commit -> new Logged(commit.version(), commit.timeMillis()))
+                .toList();
+    }
+
+    @Override
+    public Optional<Set<String>> namesReusedSince(long version) {
+        return names.reusedSince(version, schema());
+    }
+
+    @Override
+    public Set<String> namesEverReused() {
+        return names.everReused(schema());
+    }
+}

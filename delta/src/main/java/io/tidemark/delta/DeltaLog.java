@@ -1,0 +1,163 @@
+package io.tidemark.delta;
+
+import io.delta.kernel.internal.snapshot.LogSegment;
+import io.delta.kernel.internal.util.FileNames;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One server's view of a table's log. After the first look, it reads only the commits that are new. */
+final class DeltaLog {
+    /** After more than this, a checkpoint is the shorter way to the latest version. */
+    private static final int MOST_NEW_COMMITS = 1_000;
+
+    /** @param commits the last few, with no gap */
+    record Latest(List<Commit> commits, Protocol protocol, Commit.Metadata metadata, DeltaSchema columns) {
+        Latest with(List<Commit> others) {
+            return new Latest(List.copyOf(others), protocol, metadata, columns);
+        }
+    }
+
+    private final TableFolder table;
+    private final AtomicReference<@Nullable Latest> known = new AtomicReference<>();
+
+    DeltaLog(TableFolder table) {
+        this.table = table;
+    }
+
+    TableFolder table() {
+        return table;
+    }
+
+    SourceHead look() {
+        Latest latest = table.reading(() -> known.get() instanceof Latest last ? advance(last) : load());
+        Optional<String> objection = latest.protocol.objection().or(() -> objectionTo(latest));
+        known.set(objection.isPresent() ? latest.with(List.of(latest.commits.getLast())) : latest);
+        if (objection.isPresent()) {
+            throw ErrorCode.INVALID.error("Cannot follow the Delta table at " + table.place() + ": " + objection.get());
+        }
+        return new DeltaHead(this, latest, List.of(latest.commits.getLast()), NameHistory.NONE);
+    }
+
+    /** The commits from one version to the latest, less the first ones if those have been cleaned away. */
+    List<Commit> since(long version, Latest latest) {
+        Commit last = latest.commits.getLast();
+        List<Commit> commits = version >= latest.commits.getFirst().version()
+                ? latest.commits.stream()
+                        .filter(commit -> commit.version() >= version)
+                        .toList()
+                : table.reading(() -> read(files(version, last.version())));
+        if (commits.isEmpty() || !commits.getLast().mark().equals(last.mark())) {
+            return List.of(last);
+        }
+        known.compareAndSet(latest, latest.with(commits));
+        return commits;
+    }
+
+    Optional<Commit> find(long version) {
+        return table.reading(() -> stat(version).map(file -> Commit.read(table, file)));
+    }
+
+    long oldestVersion() {
+        return listedFrom(0).mapToLong(Commit::versionOf).findFirst().orElse(Long.MAX_VALUE);
+    }
+
+    private static Optional<String> objectionTo(Latest latest) {
+        Commit.Metadata metadata = latest.metadata;
+        if (!new Commit.Metadata.Format("parquet").equals(metadata.format())) {
+            return Optional.of("its files are not Parquet");
+        }
+        if (!Set.of("none", "name", "id").contains(metadata.mapping())) {
+            return Optional.of("the mode '" + metadata.mapping() + "' of column mapping is not supported");
+        }
+        return latest.columns.schema().columns().isEmpty()
+                ? Optional.of("it has no column of a supported type")
+                : Optional.empty();
+    }
+
+    private Latest load() {
+        Kernel kernel = new Kernel(table);
+        LogSegment segment = kernel.segment(Optional.empty());
+        // It is read first, so that the next look notices a table that takes this one's place meanwhile.
+        Commit last = find(segment.getVersion())
+                .orElseThrow(() -> new MissingObjectException(table.commit(segment.getVersion())));
+        var found = kernel.definition(segment);
+        Commit.Metadata metadata = new Commit.Metadata(
+                found.metadata.getId(),
+                new Commit.Metadata.Format(found.metadata.getFormat().getProvider()),
+                found.metadata.getSchemaString(),
+                found.metadata.getConfiguration());
+        return new Latest(
+                List.of(last),
+                new Protocol(
+                        found.protocol.getMinReaderVersion(),
+                        found.protocol.getReaderFeatures(),
+                        found.protocol.getWriterFeatures()),
+                metadata,
+                metadata.columns());
+    }
+
+    /** That the next commit is absent means nothing unless the last one is still there. */
+    private Latest advance(Latest before) {
+        Commit last = before.commits.getLast();
+        List<ObjectInfo> files = files(last.version(), last.version() + MOST_NEW_COMMITS);
+        if (files.isEmpty()
+                || files.size() > MOST_NEW_COMMITS
+                || Commit.versionOf(files.getFirst()) != last.version()
+                || !files.getFirst().etag().equals(last.etag())) {
+            return load();
+        }
+        List<Commit> commits = new ArrayList<>(before.commits);
+        Protocol protocol = before.protocol;
+        Commit.Metadata metadata = before.metadata;
+        for (Commit commit : read(files.subList(1, files.size()))) {
+            commits.add(commit);
+            protocol = Objects.requireNonNullElse(commit.protocol(), protocol);
+            metadata = Objects.requireNonNullElse(commit.metadata(), metadata);
+        }
+        return new Latest(
+                commits, protocol, metadata, metadata.equals(before.metadata) ? before.columns : metadata.columns());
+    }
+
+    private List<Commit> read(List<ObjectInfo> files) {
+        return table.readAll(files, file -> Commit.read(table, file));
+    }
+
+    /** Consecutive commits between two versions. A bucket tells in one request, while a local folder would be listed whole. */
+    private List<ObjectInfo> files(long first, long last) {
+        if (Locations.isFileUri(table.place())) {
+            List<ObjectInfo> later = LongStream.rangeClosed(first + 1, last)
+                    .mapToObj(this::stat)
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::get)
+                    .toList();
+            return Stream.concat(stat(first).stream(), later.stream()).toList();
+        }
+        List<ObjectInfo> files = listedFrom(first)
+                .takeWhile(file -> Commit.versionOf(file) <= last)
+                .toList();
+        return files.isEmpty() || Commit.versionOf(files.getLast()) - Commit.versionOf(files.getFirst()) < files.size()
+                ? files
+                : List.of();
+    }
+
+    private Optional<ObjectInfo> stat(long version) {
+        return table.store().stat(table.commit(version));
+    }
+
+    private Stream<ObjectInfo> listedFrom(long version) {
+        return table.logFrom(TableFolder.nameOf(FileNames.deltaFile(TableFolder.LOG, version)))
+                .filter(file -> TableFolder.nameOf(file.location()).matches("[0-9]{20}\\.json"));
+    }
+}

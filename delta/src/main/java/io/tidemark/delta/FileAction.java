@@ -1,0 +1,70 @@
+package io.tidemark.delta;
+
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.timeline.state.Provenance;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The adding or removing of a data file, with all the rows that are deleted in it.
+ *
+ * @param partitionValues by stored name. A removal need not have them.
+ */
+record FileAction(
+        URI path,
+        @Nullable Map<String, String> partitionValues,
+        long size,
+        @Nullable StoredVector deletionVector) {
+    /** The log has the count only among its statistics, and the footer decides anyway. */
+    private static final long SOME_ROWS = 1;
+
+    /** A line of a commit, or a row of a checkpoint. */
+    record Line(
+            @Nullable FileAction add,
+            @Nullable FileAction remove,
+            @Nullable FileAction sidecar) {}
+
+    /** A later action with the same key takes this one's place. */
+    String key() {
+        return name()
+                + (deletionVector == null
+                        ? ""
+                        : "\0" + deletionVector.descriptor().getUniqueId());
+    }
+
+    /** The same for two spellings of one absolute path, but as in Spark not for a relative one. */
+    String name() {
+        return path.getAuthority() == null ? path.getPath() : "//" + path.getAuthority() + path.getPath();
+    }
+
+    /** By column id. Empty text stands for null, as it does in the log. */
+    SortedMap<Integer, String> partition() {
+        SortedMap<Integer, String> values = new TreeMap<>();
+        if (partitionValues != null) {
+            partitionValues.forEach((name, text) ->
+                    values.put(DeltaSchema.idOf(DeltaSchema.ROOT_ID, name), Objects.requireNonNullElse(text, "")));
+        }
+        return values;
+    }
+
+    /** The data file, and then its vector if it has one. */
+    List<SourceFile> entries(TableFolder table) {
+        Map<Integer, String> values = partition();
+        String partition =
+                values.values().stream().map(text -> text.length() + ":" + text).collect(Collectors.joining());
+        SourceFile data = new SourceFile(
+                table.locate(path),
+                size,
+                SOME_ROWS,
+                new Provenance(0, partition, TableFolder.isAbsolute(path) ? 1 : 0),
+                values,
+                null);
+        return deletionVector == null ? List.of(data) : List.of(data, deletionVector.entry(table, data));
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidemark.delta;
+
+import io.delta.kernel.data.FilteredColumnarBatch;
+import io.delta.kernel.data.Row;
+import io.delta.kernel.defaults.engine.DefaultExpressionHandler;
+import io.delta.kernel.defaults.engine.DefaultFileSystemClient;
+import io.delta.kernel.defaults.engine.DefaultJsonHandler;
+import io.delta.kernel.engine.Engine;
+import io.delta.kernel.engine.ExpressionHandler;
+import io.delta.kernel.engine.FileSystemClient;
+import io.delta.kernel.engine.JsonHandler;
+import io.delta.kernel.engine.ParquetHandler;
+import io.delta.kernel.internal.fs.Path;
+import io.delta.kernel.internal.lang.Lazy;
+import io.delta.kernel.internal.metrics.ScanMetrics;
+import io.delta.kernel.internal.metrics.SnapshotMetrics;
+import io.delta.kernel.internal.replay.LogReplay;
+import io.delta.kernel.internal.replay.ProtocolMetadataLogReplay;
+import io.delta.kernel.internal.snapshot.LogSegment;
+import io.delta.kernel.internal.snapshot.SnapshotManager;
+import io.delta.kernel.internal.table.SnapshotFactory;
+import io.delta.kernel.utils.CloseableIterator;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Delta Kernel on one table. Its own snapshots are not used, since they fail on one column of a type that it lacks. */
+record Kernel(TableFolder table) implements Engine {
+    private static final Path ROOT = new Path(KernelFiles.ROOT);
+
+    /** The checkpoint and the commits that make up a version, or else the latest. */
+    LogSegment segment(Optional<Long> version) {
+        return new SnapshotManager(ROOT).getLogSegmentForVersion(this, Optional.empty(), List.of(), version);
+    }
+
+    ProtocolMetadataLogReplay.Result definition(LogSegment segment) {
+        SnapshotMetrics unread = new SnapshotMetrics();
+        return ProtocolMetadataLogReplay.loadProtocolAndMetadata(
+                this,
+                ROOT,
+                segment,
+                SnapshotFactory.createLazyChecksumFileLoaderWithMetrics(this, new Lazy<>(() -> segment), unread),
+                unread);
+    }
+
+    /** Gives the action that added each of a version's files. */
+    void replay(long version, Consumer<Row> each) throws IOException {
+        LogReplay replay =
+                new LogReplay(this, ROOT, new Lazy<>(() -> segment(Optional.of(version))), new Lazy<>(Optional::empty));
+        try (CloseableIterator<FilteredColumnarBatch> batches = replay.getAddFilesAsColumnarBatches(
+                this, false, Optional.empty(), new ScanMetrics(), Optional.empty())) {
+            batches.forEachRemaining(batch -> batch.getRows().forEachRemaining(row -> each.accept(row.getStruct(0))));
+        }
+    }
+
+    @Override
+    public ExpressionHandler getExpressionHandler() {
+        return new DefaultExpressionHandler();
+    }
+
+    @Override
+    public JsonHandler getJsonHandler() {
+        return new DefaultJsonHandler(new KernelFiles(table));
+    }
+
+    @Override
+    public FileSystemClient getFileSystemClient() {
+        return new DefaultFileSystemClient(new KernelFiles(table));
+    }
+
+    @Override
+    public ParquetHandler getParquetHandler() {
+        return new KernelParquet(table);
+    }
+}

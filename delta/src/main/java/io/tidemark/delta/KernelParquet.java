@@ -1,0 +1,102 @@
+package io.tidemark.delta;
+
+import io.delta.kernel.data.ColumnVector;
+import io.delta.kernel.data.ColumnarBatch;
+import io.delta.kernel.data.FilteredColumnarBatch;
+import io.delta.kernel.defaults.internal.data.DefaultColumnarBatch;
+import io.delta.kernel.defaults.internal.data.vector.DefaultGenericVector;
+import io.delta.kernel.engine.FileReadResult;
+import io.delta.kernel.engine.ParquetHandler;
+import io.delta.kernel.expressions.Predicate;
+import io.delta.kernel.internal.data.GenericRow;
+import io.delta.kernel.internal.util.Utils;
+import io.delta.kernel.internal.util.VectorUtils;
+import io.delta.kernel.types.ArrayType;
+import io.delta.kernel.types.DataType;
+import io.delta.kernel.types.MapType;
+import io.delta.kernel.types.StructType;
+import io.delta.kernel.utils.CloseableIterator;
+import io.delta.kernel.utils.DataFileStatus;
+import io.delta.kernel.utils.FileStatus;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.schema.Column;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.Gatherers;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Reads checkpoints for Kernel with our own reader, where Kernel's would need Hadoop. */
+record KernelParquet(TableFolder table) implements ParquetHandler {
+    private static final int ROWS_PER_BATCH = 1_024;
+
+    @Override
+    public CloseableIterator<FileReadResult> readParquetFiles(
+            CloseableIterator<FileStatus> files, StructType schema, Optional<Predicate> hint) {
+        List<Column> columns =
+                DeltaSchema.parse(schema.toJson(), false).schema().columns();
+        return files.flatMap(file -> {
+            ParquetFiles parquet = table.parquet();
+            Iterator<Object[]> rows = parquet.open(
+                            parquet.inspectUnchecked(KernelFiles.locate(table, file.getPath()), _ -> Binding.BY_NAME))
+                    .rows(columns);
+            return Utils.toCloseableIterator(
+                    StreamSupport.stream(Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false)
+                            .gather(Gatherers.windowFixed(ROWS_PER_BATCH))
+                            .map(some -> new FileReadResult(batchOf(some, schema), file.getPath()))
+                            .iterator());
+        });
+    }
+
+    @Override
+    public CloseableIterator<DataFileStatus> writeParquetFiles(
+            String folder,
+            CloseableIterator<FilteredColumnarBatch> rows,
+            List<io.delta.kernel.expressions.Column> withStatistics) {
+        throw KernelFiles.readOnly();
+    }
+
+    @Override
+    public void writeParquetFileAtomically(String path, CloseableIterator<FilteredColumnarBatch> rows) {
+        throw KernelFiles.readOnly();
+    }
+
+    private static ColumnarBatch batchOf(List<Object[]> rows, StructType schema) {
+        ColumnVector[] vectors = new ColumnVector[schema.length()];
+        Arrays.setAll(vectors, i -> {
+            DataType type = schema.at(i).getDataType();
+            return DefaultGenericVector.fromArray(
+                    type, rows.stream().map(row -> forKernel(row[i], type)).toArray());
+        });
+        return new DefaultColumnarBatch(rows.size(), schema, vectors);
+    }
+
+    /** The log's lists and maps hold only text. */
+    @SuppressWarnings("unchecked")
+    private static @Nullable Object forKernel(@Nullable Object value, DataType type) {
+        if (value == null) {
+            return null;
+        }
+        return switch (type) {
+            case ArrayType list -> VectorUtils.buildArrayValue((List<?>) value, list.getElementType());
+            case MapType _ -> VectorUtils.stringStringMapValue((Map<String, String>) value);
+            case StructType struct -> {
+                Map<Integer, @Nullable Object> fields = new HashMap<>();
+                for (Object field : ((Map<?, ?>) value).values()) {
+                    fields.put(
+                            fields.size(),
+                            forKernel(field, struct.at(fields.size()).getDataType()));
+                }
+                yield new GenericRow(struct, fields);
+            }
+            default -> value;
+        };
+    }
+}

@@ -1,0 +1,117 @@
+package io.tidemark.delta;
+
+import io.delta.kernel.exceptions.TableNotFoundException;
+import io.delta.kernel.internal.util.FileNames;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Where a table's files lie. Every path passes the allowed places, because a log can name anything.
+ *
+ * @param place ends in a slash
+ */
+record TableFolder(String place, ImportPolicy policy, ObjectStore store, Scheduler scheduler, ReadCache cache) {
+    static final String LOG = "_delta_log";
+
+    private static final int FIRST_PAGE = 32;
+    private static final int LATER_PAGES = 1_000;
+
+    /** Takes a path that is not percent-encoded. */
+    String below(String path) {
+        return policy.check(
+                Locations.isFileUri(place)
+                        ? Locations.pathOf(place).resolve(path).toString()
+                        : place + path);
+    }
+
+    /** Takes a path as the log has it. */
+    String locate(URI path) {
+        String plain = Objects.requireNonNull(path.getPath(), () -> path + " is not a path");
+        if (!isAbsolute(path)) {
+            return below(plain);
+        }
+        if (path.getScheme() == null) {
+            return policy.check(Locations.isFileUri(place) ? plain : "s3://" + Locations.bucketOf(place) + plain);
+        }
+        return policy.check(
+                path.getScheme().equals("file")
+                        ? path.toString()
+                        : path.getScheme() + "://" + path.getAuthority() + plain);
+    }
+
+    static boolean isAbsolute(URI path) {
+        return path.isAbsolute() || path.getRawPath().startsWith("/");
+    }
+
+    String commit(long version) {
+        return below(FileNames.deltaFile(LOG, version));
+    }
+
+    /** They all lie in one folder, however a checkpoint spells that. */
+    String sidecar(String path) {
+        return below(LOG + "/" + FileNames.SIDECAR_DIRECTORY + "/"
+                + URI.create(nameOf(path)).getPath());
+    }
+
+    /** The log's numbered files, from a name on. Pages are fetched as the stream is used. */
+    Stream<ObjectInfo> logFrom(String name) {
+        String folder = Locations.asFolder(below(LOG));
+        // A local folder is read whole for each page.
+        int first = Locations.isFileUri(place) ? Integer.MAX_VALUE : FIRST_PAGE;
+        return Stream.iterate(
+                        store.listAfter(folder, folder + name.substring(0, name.length() - 1), first),
+                        page -> !page.isEmpty(),
+                        page -> page.size() < first
+                                ? List.of()
+                                : store.listAfter(folder, page.getLast().location(), LATER_PAGES))
+                .flatMap(List::stream)
+                .takeWhile(file -> Character.isDigit(file.location().charAt(folder.length())));
+    }
+
+    ParquetFiles parquet() {
+        return new ParquetFiles(store, scheduler, cache);
+    }
+
+    /** Small reads mostly wait, unless the store is a folder. */
+    <A, B> List<B> readAll(List<A> files, Function<A, B> read) {
+        return scheduler.map(files, store.distance().near() ? 4 : 32, read);
+    }
+
+    /** Gives what Kernel and the parsers throw one of our codes. An error of the store keeps its own. */
+    <T> T reading(Callable<T> work) {
+        try {
+            return work.call();
+        } catch (TableNotFoundException e) {
+            throw ErrorCode.NOT_FOUND.error("There is no Delta table at " + place + ": it has no commit in " + LOG, e);
+        } catch (Exception e) {
+            List<Throwable> causes = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .toList();
+            for (Throwable cause : causes) {
+                if (cause instanceof TidemarkException own) {
+                    throw own;
+                }
+            }
+            String why = Objects.requireNonNullElse(
+                    causes.getLast().getMessage(), causes.getLast().toString());
+            throw ErrorCode.INVALID.error(
+                    "Cannot read the Delta table at " + place + ": " + why.replace(KernelFiles.ROOT, place), e);
+        }
+    }
+
+    static String nameOf(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+}

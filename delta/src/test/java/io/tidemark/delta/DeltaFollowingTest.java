@@ -1,0 +1,330 @@
+package io.tidemark.delta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.delta.kernel.internal.deletionvectors.Base85Codec;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Membership;
+import io.tidemark.engine.cluster.server.NewFollowers;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.follow.Follower;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.SourceReader;
+import io.tidemark.engine.source.Sources;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Logs that Spark would not write, or not quickly, and what following costs. */
+class DeltaFollowingTest {
+    private static final String PLACE = "s3://lake/parcels/";
+    private static final List<Column> COLUMNS = List.of(new Column(1, "ID", Type.Primitive.INT, false));
+    private static final String SCHEMA = """
+            {"type":"struct","fields":[{"name":"id","type":"integer"},{"name":"seen","type":"timestamp"}]}""";
+
+    private final SystemScheduler scheduler = new SystemScheduler();
+    private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+    private final MemoryStore store = new MemoryStore();
+    private final ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
+    private final ReadCache cache = new ReadCache(scheduler, 64 << 20);
+    private volatile int level = FeatureLevel.NEWEST;
+    private NodeContext node;
+    private Server server;
+    private Worker worker;
+    private long version = -1;
+
+    @BeforeEach
+    void start() {
+        node = new NodeContext(
+                        scheduler, store, cache, (_, message, _) -> server.handle(message), metrics, Settings.DEFAULT)
+                .following(sources(store));
+        server = new Server(node, "server", policy, new Membership() {
+            @Override
+            public int agreedLevel() {
+                return level;
+            }
+        });
+        worker = new Worker(node, "worker", 2);
+        server.start();
+        worker.start();
+        write("a", 0, 1, 2);
+        commit(protocol("", ""), metadata("first"), action("add", "a"));
+    }
+
+    @AfterEach
+    void stop() {
+        worker.close();
+        server.close();
+        scheduler.close();
+    }
+
+    @Test
+    void aCommitCostsOneListingAndTwoReadsOfItsOwnFile() {
+        commit(IntStream.range(0, 5_000).mapToObj(i -> action("add", "f" + i)).toArray(String[]::new));
+        IntStream.range(0, 100).forEach(i -> commit(action("add", "g" + i)));
+        CountingStore counted = new CountingStore(store);
+        Sources sources = sources(counted);
+        SourceHead before = sources.look(SourceName.ofDelta(PLACE));
+        long[] start = totals(counted);
+        sources.look(SourceName.ofDelta(PLACE));
+        assertThat(totals(counted)).containsExactly(start[0] + 1, start[1]);
+
+        commit(action("add", "b"));
+        SourceHead head = sources.look(SourceName.ofDelta(PLACE));
+        assertThat(sources.reader(head.layout(true), counted, scheduler, cache)
+                        .changes(before.current(), head.current(), 10)
+                        .orElseThrow()
+                        .added())
+                .extracting(SourceFile::location)
+                .containsExactly(PLACE + "b");
+        assertThat(totals(counted))
+                .containsExactly(
+                        start[0] + 4, start[1] + 2L * action("add", "b").length());
+    }
+
+    @Test
+    void partsAndSharesEachHoldEveryFileOnce() {
+        commit(IntStream.range(0, 12_000).mapToObj(i -> action("add", "f" + i)).toArray(String[]::new));
+        commit(action("remove", "f7"), action("remove", "a"), action("add", "a", 1));
+        Sources sources = sources(store);
+        SourceHead head = sources.look(SourceName.ofDelta(PLACE));
+        SourceReader reader = sources.reader(head.layout(true), store, scheduler, cache);
+        String listing = head.current().listing();
+        Set<SourceFile> counted = new HashSet<>(reader.census(listing, 0, 3).deletes());
+        IntStream.range(0, 3)
+                .forEach(
+                        share -> counted.addAll(reader.census(listing, share, 3).data()));
+        assertThat(counted).hasSize(12_001);
+        assertThat(reader.parts(listing))
+                .hasSize(2)
+                .flatMap(part -> reader.files(part, _ -> true))
+                .hasSize(12_001)
+                .allMatch(counted::remove);
+    }
+
+    @Test
+    void aCommitMayRestateAFileOrNameItWithoutItsPartition() {
+        follow();
+        write("b c", 3);
+        commit(action("add", "a"), action("add", "b%20c"));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
+        commit(action("add", "a", 1), action("remove", "a"));
+        commit(action("add", "a", 1), "{\"remove\":{\"path\":\"b%20c\",\"dataChange\":true}}");
+        assertThat(column("id")).containsExactly(0, 2);
+        commit(action("remove", "a", 1), action("add", "a", 2));
+        assertThat(column("id")).containsExactly(0, 1);
+        assertThat(column("seen")).containsOnly(Instant.parse("2020-01-02T03:04:05Z"));
+        assertThat(metrics.counter(Follower.FULL_COMPARISONS).count()).isOne();
+    }
+
+    @Test
+    void aRemovalWithAnotherVectorRemovesNothing() {
+        follow();
+        commit(action("add", "a", 1), action("remove", "a"));
+        commit(action("remove", "a"));
+        assertThat(column("id")).containsExactly(0, 2);
+    }
+
+    @Test
+    void aPathMayPassToAnotherFile() {
+        follow();
+        commit(action("remove", "a"));
+        assertThat(column("id")).isEmpty();
+        write("a", 7);
+        commit(action("add", "a"));
+        assertThat(column("id")).containsExactly(7);
+        write("a", 8, 9);
+        commit(action("add", "a"));
+        assertThat(column("id")).containsExactly(8, 9);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"catalogManaged, catalogManaged", "someday, someday", "'', coordinatedCommits-preview"})
+    void aFeatureIsRefusedByNameWhileItIsOn(String reader, String writer) {
+        follow();
+        commit(protocol(reader, writer));
+        assertThatThrownBy(() -> column("id")).hasMessageContaining(writer);
+        assertThatThrownBy(() -> sources(store).look(SourceName.ofDelta(PLACE)))
+                .hasMessageContaining(writer)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+        commit(protocol("", "onlyForWriters"));
+        assertThat(column("id")).hasSize(3);
+        assertThatThrownBy(() -> server.source("t").instantOf(1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://other/x", "s3a://other/x", "../../x", "%2E%2E/%2E%2E/x", "gs://lake/x"})
+    void aFileOutsideTheAllowedPlacesStopsReadsUntilItIsRemoved(String path) {
+        follow();
+        commit(action("add", path));
+        assertThatThrownBy(() -> column("id"))
+                .hasMessageMatching(".*(allowed place|Invalid).*")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+        commit(action("remove", path));
+        await().ignoreExceptions().until(() -> column("id").size() == 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"add\":{\"pa", "{\"add\":{}}", "{\"metaData\":{}}", "[1]"})
+    void aDamagedCommitStopsReadsUntilItIsMended(String text) {
+        follow();
+        commit(text);
+        assertThatThrownBy(() -> column("id"))
+                .hasMessageContaining(PLACE)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+        version--;
+        commit(action("remove", "a"));
+        await().ignoreExceptions().until(() -> column("id").isEmpty());
+    }
+
+    @Test
+    void aVersionThatIsWrittenTwiceIsAnotherTableWhateverItsId() {
+        commit(action("add", "a", 1), action("remove", "a"));
+        follow();
+        version--;
+        commit(action("add", "a", 1), action("remove", "a"));
+        assertThat(column("id")).containsExactly(0, 2);
+        version--;
+        commit(action("add", "a", 2), action("remove", "a"));
+        assertThatThrownBy(() -> column("id")).hasMessageContaining("another table has its place");
+    }
+
+    @Test
+    void aClusterWithOlderNodesRefuses() {
+        level = FeatureLevel.LEAST;
+        assertThatThrownBy(this::follow)
+                .hasMessageContainingAll("Delta", "upgraded")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.REFUSED);
+        assertThat(server.tableNames()).isEmpty();
+    }
+
+    private Sources sources(ObjectStore seen) {
+        return new DeltaSources(Sources.NONE, seen, policy, scheduler, cache);
+    }
+
+    private void follow() {
+        new NewFollowers(node, server).create("t", SourceName.ofDelta(PLACE), Retention.DEFAULT, Caller.PRESENT);
+    }
+
+    private List<Object> column(String name) {
+        server.source("t").catchUp();
+        List<Object> values = new ArrayList<>();
+        try (Answer answer = server.reader("t").scan(ReadOptions.LATEST.withColumns(List.of(name)))) {
+            answer.forEachRemaining(row -> values.add(row[0]));
+        }
+        return values;
+    }
+
+    private static long[] totals(CountingStore counted) {
+        return new long[] {
+            counted.counts().values().stream()
+                    .mapToLong(CountingStore.Count::requests)
+                    .sum(),
+            counted.counts().values().stream()
+                    .mapToLong(CountingStore.Count::bytes)
+                    .sum()
+        };
+    }
+
+    private void write(String name, int... ids) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(COLUMNS, bytes);
+        Arrays.stream(ids).forEach(id -> writer.write(new Object[] {id}));
+        writer.finish(name);
+        store.put(PLACE + name, bytes.toByteArray());
+    }
+
+    private void commit(String... actions) {
+        store.put(
+                PLACE + "_delta_log/%020d.json".formatted(++version),
+                String.join("\n", actions).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String protocol(String reader, String writer) {
+        Function<String, List<String>> with =
+                feature -> feature.isEmpty() ? List.of("deletionVectors") : List.of("deletionVectors", feature);
+        return DeltaJson.text(Map.of(
+                "protocol",
+                Map.of(
+                        "minReaderVersion",
+                        3,
+                        "minWriterVersion",
+                        7,
+                        "readerFeatures",
+                        with.apply(reader),
+                        "writerFeatures",
+                        with.apply(writer))));
+    }
+
+    private static String metadata(String id) {
+        return DeltaJson.text(Map.of(
+                "metaData",
+                Map.of(
+                        "id",
+                        id,
+                        "format",
+                        Map.of("provider", "parquet"),
+                        "schemaString",
+                        SCHEMA,
+                        "partitionColumns",
+                        List.of("seen"),
+                        "configuration",
+                        Map.of())));
+    }
+
+    private static String action(String verb, String path, int... deleted) {
+        return """
+                {"%s":{"path":"%s","partitionValues":{"seen":"2020-01-02 03:04:05"},"size":1,"modificationTime":0,"dataChange":true,"deletionVector":%s}}""".formatted(
+                verb, path, deleted.length == 0 ? null : DeltaJson.text(inline(RoaringBitmap.bitmapOf(deleted))));
+    }
+
+    private static StoredVector inline(RoaringBitmap positions) {
+        int portableFormat = 1681511377;
+        ByteBuffer bytes =
+                ByteBuffer.allocate(16 + positions.serializedSizeInBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        positions.serialize(bytes.putInt(portableFormat).putLong(1).putInt(0));
+        return new StoredVector(
+                "i", Base85Codec.encodeBytes(bytes.array()), null, bytes.capacity(), positions.getCardinality());
+    }
+}
