@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param names none for all. Otherwise the index has them, so the lookup is covered.
  * @param positions of those in a whole row
  */
-public record Manner(List<String> names, List<Integer> positions, boolean inIndexOrder) {
-    static final Manner PLAIN = new Manner(List.of(), List.of(), false);
+public record Manner(List<String> names, List<Integer> positions, boolean inIndexOrder, boolean descending) {
+    static final Manner PLAIN = new Manner(List.of(), List.of(), false, false);
 
     static Manner random(Dice dice, Schema schema, IndexSpec index) {
         List<Column> columns = index.included() instanceof Included included && dice.chance(0.7)
@@ -33,10 +33,12 @@ public record Manner(List<String> names, List<Integer> positions, boolean inInde
                         .distinct()
                         .toList()
                 : List.of();
+        double order = index.layout() == Layout.SORTED ? dice.nextDouble() : 1;
         return new Manner(
                 columns.stream().map(Column::name).toList(),
                 Question.positionsOf(schema, columns),
-                index.layout() == Layout.SORTED && dice.chance(0.4));
+                order < 0.4,
+                order < 0.2);
     }
 
     public boolean covered() {
@@ -45,7 +47,9 @@ public record Manner(List<String> names, List<Integer> positions, boolean inInde
 
     ReadOptions applyTo(ReadOptions options) {
         ReadOptions chosen = covered() ? options.withColumns(names) : options;
-        return inIndexOrder ? chosen.withOrder(ReadOptions.Order.INDEX) : chosen;
+        return inIndexOrder
+                ? chosen.withOrder(descending ? ReadOptions.Order.DESCENDING : ReadOptions.Order.INDEX)
+                : chosen;
     }
 
     List<@Nullable Object> select(List<@Nullable Object> row) {
@@ -66,12 +70,15 @@ public record Manner(List<String> names, List<Integer> positions, boolean inInde
                     .filter(sign -> sign != 0)
                     .findFirst()
                     .orElse(0);
-            Violation.unless(order <= 0, () -> before + " came before " + after + " in " + question);
+            Violation.unless(
+                    descending ? order >= 0 : order <= 0, () -> before + " came before " + after + " in " + question);
         }
     }
 
     @Override
     public String toString() {
-        return (covered() ? " for " + names : "") + (inIndexOrder ? " in its order" : "");
+        return (covered() ? " for " + names : "")
+                + (inIndexOrder ? " in its order" : "")
+                + (descending ? ", backwards" : "");
     }
 }
