@@ -48,6 +48,7 @@ Making the plan follow the specification would disagree with Spark on the source
 
 The plan then fails until the table is mended. A writer whose lengths are always wrong costs one census on each server, after which they are no sign.
 My first version failed only the first plan: the second found the new manifest in the cache, read nothing, and so saw nothing. The doubt is now kept until a comparison ends it.
+After the mending, the source's next merge doubled rows: a worker still had the old entries cached, so the mended file looked new. Changes that add an entry which the table has now lead to a full comparison.
 A scan alone still gives the snapshot as it was committed, until a plan, `verify` or the next census notices.
 
 ## Merged manifests

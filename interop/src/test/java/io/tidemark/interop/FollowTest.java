@@ -1558,17 +1558,18 @@ class FollowTest {
     void aPlanAndAScanAgreeAfterAManifestWasOverwritten(boolean withDeletes, int entries) throws IOException {
         create(2);
         DataFile first = append(0, 2, "north");
-        append(2, 4, "north");
+        follow();
+        DataFile second = append(2, 4, "north");
         String manifest =
                 source.currentSnapshot().dataManifests(source.io()).getFirst().path();
-        follow();
+        check();
         if (withDeletes) {
             upsert(first, 1);
             check();
             assertThat(rowsServed(Expressions.alwaysTrue())).hasSize(4);
         }
         try (var writer = ManifestFiles.write(2, source.spec(), source.io().newOutputFile(manifest + ".avro"), null)) {
-            IntStream.range(10, 10 + entries).forEach(id -> writer.add(files.data(rows(id, id + 1, "north"))));
+            Stream.of(files.data(rows(10, 12, "north")), second).limit(entries).forEach(writer::add);
         }
         Files.move(Path.of(manifest + ".avro"), Path.of(manifest), StandardCopyOption.REPLACE_EXISTING);
 
@@ -1576,7 +1577,12 @@ class FollowTest {
                         e -> e.getMessage().contains("overwritten a manifest"))
                 .atMost(Duration.ofMinutes(1))
                 .until(() -> rowsServed(Expressions.alwaysTrue()), _ -> true);
-        assertThat(planned).hasSize(2 + entries).containsExactlyInAnyOrderElementsOf(cluster.scan(name));
+        assertThat(planned).hasSize(2 + 2 * entries).containsExactlyInAnyOrderElementsOf(cluster.scan(name));
+        check();
+        source.updateProperties()
+                .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
+                .commit();
+        append(20, 21, "north");
         check();
     }
 

@@ -1,11 +1,13 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.source.DeleteRule;
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.TableState;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -42,6 +44,17 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
 
     LiveFiles minus(Entry entry) {
         return new LiveFiles(byLocation.minus(entry), byPartition.minus(entry));
+    }
+
+    /** A sign of changes that were worked out from a list as it was cached, before its source overwrote it. */
+    boolean haveAnyAddedBy(List<Difference> steps) {
+        return Difference.minus(
+                        steps.stream().flatMap(step -> step.added().stream()).toList(),
+                        steps.stream().flatMap(step -> step.removed().stream()).toList(),
+                        SourceFile::key)
+                .stream()
+                .anyMatch(file ->
+                        at(file.location()).anyMatch(entry -> entry.key().equals(file.key())));
     }
 
     Stream<Entry> named(String name) {

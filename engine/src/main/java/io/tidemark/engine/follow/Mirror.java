@@ -222,7 +222,7 @@ final class Mirror {
         List<Difference> differences =
                 workers.run(new FindChanges(layoutOf(head), snapshots), true).list();
         differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
-        if (differences.isEmpty()) {
+        if (differences.isEmpty() || live().haveAnyAddedBy(differences)) {
             return 0;
         }
         inspect(head, differences.stream().flatMap(difference -> difference.added().stream()));
