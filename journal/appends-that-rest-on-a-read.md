@@ -35,15 +35,29 @@ On a keyed table it was worse. Spark turns `MERGE ... WHEN NOT MATCHED THEN INSE
   Refusing all such commits would have stopped inserts of new keys too. The rule waits for feature level 4, since a load from an older server sets no cookie.
 - A client could turn its reports off. The catalog's configuration now overrides that.
 
-**What is left.** The cookie belongs to a session, so another statement of it that opens the table or commits to it ends the read of a `MERGE` that still runs (`known-bugs/iceberg/44`). We tried these on paper.
+**Two statements of one session.** The cookie belonged to a session, so another statement that opened the table or committed to it ended the read of a `MERGE` that still ran.
+The requests cannot tell the cases apart: "scan, commit, commit" is that `MERGE` around an `INSERT`, and also a `SELECT` and two `INSERT`s. We tried these on paper.
 
 | Option | Why not |
 | --- | --- |
-| Keep the read past opens and commits | "Scan, commit, commit" is also a `SELECT` and two `INSERT`s, which would then fail wherever keys are written often. |
+| Keep the read past opens and commits | A job that selects and then writes a key twice would fail at every run. |
+| Keep it until a refusal | Of three `MERGE`s of one key, the first commits, the second is refused, and the third replaces the row. |
 | Serve a `write.data.path` that names the load, so that a statement's files tell when it began | Users copy properties to new tables, whose files our cleanup would then delete. |
 | Put that in the table's location | A folder store would keep three folders for each commit. Spark also takes the location only after its shuffles, from a cached table that the other statement may have refreshed. |
 | Tell a `MERGE` by a scan of only the key | Its condition can name any column. |
 
+So the statement's files must say when it began. `javap` of `SparkWrite` showed one thing that is taken at planning and comes back in the commit: the id of the partition spec.
+Any engine must take that early, since the spec decides its shuffle. We chose this:
+
+- No scan ever ends. The session's scans are numbered (`SessionReads`), and a load serves the empty spec under an id that holds the last number (`LoadMark`). A commit is compared from the oldest scan after its mark.
+- Each scan is the name of a cookie of its own. With one cookie, the reply to a load could overwrite the note of a scan that crossed it. Old scans are joined to later ones, so 5,000 take under 30 cookies.
+- A statement can choose its snapshot, and scan it only after another has loaded a later one. Spark 4.1 sends that just as it sends time travel. It counts from the older snapshot, unless it copies whole rows,
+  is from before the session, or was refused once. A `MERGE` whose condition names every column and tests none for null looks like such a copy, so it can still miss a commit that falls wholly within its planning.
+- Iceberg Java ignores metadata whose location it has. We nearly missed that: on a quiet table a refused statement would have kept its old mark for good. Such a refresh now gets a location of its own.
+- Writers that never scan keep spec 0, since Flink and Kafka Connect commit files in another session than wrote them. Only keyed tables and those that forbid rebasing are marked.
+
+With real Spark, with and without its table cache, four threads of one session ran 40 `MERGE`s of 10 keys, and each key was written once.
+
 With Spark's table cache, an `INSERT` soon after a `SELECT` fails once if another writer has written one of its keys in between.
 
-**Tests.** `ReadThenAppendTest`, and `test_a_stale_overwrite_or_upsert_that_found_no_rows_conflicts`.
+**Tests.** `ReadThenAppendTest`, `SessionReadsTest`, and `test_a_stale_overwrite_or_upsert_that_found_no_rows_conflicts`.

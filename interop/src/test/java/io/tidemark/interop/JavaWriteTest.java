@@ -196,6 +196,8 @@ class JavaWriteTest extends WithJavaCatalog {
     @Test
     void anInsertAsTrinoMakesItIsRebasedAndMayBringStatistics() {
         Table table = create("trino", Map.of());
+        // A statement on the empty table counts as one that read it.
+        table.newAppend().appendFile(file(table, 0, "first")).commit();
         TableOperations operations = ((HasTableOperations) table).operations();
         Transaction insert = table.newTransaction();
         insert.newAppend()
@@ -211,7 +213,7 @@ class JavaWriteTest extends WithJavaCatalog {
         table.newAppend().appendFile(file(table, 2, "other")).commit();
         operations.commit(base, ((BaseTransaction) insert).currentMetadata());
         table.updateStatistics().setStatistics(statistics).commit();
-        assertThat(cluster.scan("trino")).hasSize(2);
+        assertThat(cluster.scan("trino")).hasSize(3);
     }
 
     @Test

@@ -13,11 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.BadRequestException;
@@ -65,6 +67,52 @@ class ReadThenAppendTest extends WithJavaCatalog {
         Table reopened = catalog.loadTable(name("apart"));
         insert(reopened.newAppend(), reopened, 3);
         assertThat(cluster.scan("apart")).contains(List.of("1", "other"), List.of("2", "own"), List.of("3", "own"));
+    }
+
+    @Test
+    void noOtherStatementOfTheSessionEndsARead() throws IOException {
+        Table table = create("shared", KEYED);
+        DataFile first = rowOf(table, 1);
+        DataFile second = rowOf(table, 1);
+        scan(table);
+        otherWrites("shared", 1);
+        for (int id = 2; id < 12; id++) {
+            scan(catalog.loadTable(name("shared")));
+            insert(table.newAppend(), table, id);
+        }
+        for (DataFile merged : List.of(first, second)) {
+            assertThatThrownBy(() -> commit(table.newAppend(), merged))
+                    .hasMessageContaining("has written one of its keys");
+        }
+        assertThat(cluster.scan("shared")).contains(List.of("1", "other"));
+    }
+
+    @Test
+    void statementsInTurnWriteOneKeyAgainAndAgain() throws IOException {
+        Table table = create("turns", KEYED);
+        insert(table.newAppend(), table, 0);
+        scan(table);
+        long earlier = table.currentSnapshot().snapshotId();
+        insert(table.newAppend(), table, 0);
+        insert(table.newAppend(), table, 0);
+        scan(table.newScan().useSnapshot(earlier));
+        insert(table.newAppend(), table, 0);
+        assertThat(cluster.scan("turns")).containsExactly(List.of("0", "own"));
+    }
+
+    @Test
+    void aSnapshotThatWasChosenBeforeALaterLoadCountsUntilItIsAskedForAgain() throws IOException {
+        Table table = create("pinned", KEYED);
+        TableScan keys =
+                table.newScan().select("id").useSnapshot(table.currentSnapshot().snapshotId());
+        otherWrites("pinned", 1);
+        table.refresh();
+        scan(keys);
+        assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
+                .hasMessageContaining("has written one of its keys");
+        scan(keys);
+        insert(table.newAppend(), table, 1);
+        assertThat(cluster.scan("pinned")).contains(List.of("1", "own"));
     }
 
     @Test
@@ -175,15 +223,25 @@ class ReadThenAppendTest extends WithJavaCatalog {
     }
 
     private static void scan(Table table) throws IOException {
-        try (var tasks = table.newScan().planFiles()) {
+        scan(table.newScan());
+    }
+
+    private static void scan(TableScan scan) throws IOException {
+        try (var tasks = scan.planFiles()) {
             assertThat(tasks).isNotEmpty();
         }
     }
 
     private static void insert(AppendFiles append, Table table, int id) {
-        append.appendFile(StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, "own"})))
-                .set("engine-name", "sql")
-                .commit();
+        commit(append, rowOf(table, id));
+    }
+
+    private static DataFile rowOf(Table table, int id) {
+        return StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, "own"}));
+    }
+
+    private static void commit(AppendFiles append, DataFile file) {
+        append.appendFile(file).set("engine-name", "sql").commit();
     }
 
     private static void otherWrites(String name, int id) throws IOException {

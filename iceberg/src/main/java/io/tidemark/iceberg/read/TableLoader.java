@@ -32,7 +32,8 @@ public final class TableLoader {
     private static final int PARALLEL_ADDED_LISTS = 32;
     private static final int LOAD_ATTEMPTS = 5;
 
-    public record Loaded(String location, JsonNode metadata) {}
+    /** @param place gives any other metadata of the same snapshots a location */
+    public record Loaded(TableHeader table, String location, JsonNode metadata, Function<JsonNode, String> place) {}
 
     private final NodeContext context;
     private final SharedLoads shared;
@@ -146,11 +147,15 @@ public final class TableLoader {
         }
         long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
         JsonNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
-        byte[] json = Json.bytes(metadata);
         // Clients notice a change by this location, and only those that read manifests ever open it.
+        Function<JsonNode, String> place = json -> withManifests == 0
+                ? folder.path(MetadataFolder.metadataName(Json.bytes(json)))
+                : folder.metadata(Json.bytes(json));
         return new Loaded(
-                withManifests == 0 ? folder.path(MetadataFolder.metadataName(json)) : folder.metadata(json),
-                PythonMetadata.addedTo((ObjectNode) metadata, audience.dialect()));
+                table.state().header(),
+                place.apply(metadata),
+                PythonMetadata.addedTo((ObjectNode) metadata, audience.dialect()),
+                place);
     }
 
     /** A large import would hold up the loads of every client, for the few that read it incrementally. */
@@ -199,7 +204,8 @@ public final class TableLoader {
                 snapshot.timestampMillis(),
                 summary,
                 missing + ".avro");
-        return new Loaded(missing + ".metadata.json", metadata(header, snapshot.timestampMillis(), List.of(only)));
+        String location = missing + ".metadata.json";
+        return new Loaded(header, location, metadata(header, snapshot.timestampMillis(), List.of(only)), _ -> location);
     }
 
     /** Also serves a table that does not exist yet. */

@@ -19,6 +19,7 @@ import io.tidemark.iceberg.read.EarlySettling;
 import io.tidemark.iceberg.read.FollowedTable;
 import io.tidemark.iceberg.read.Planning;
 import io.tidemark.iceberg.read.ScanPlanner;
+import io.tidemark.iceberg.read.ScannedSnapshot;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.iceberg.rest.ClientKind.Occasion;
 import io.tidemark.iceberg.transfer.ImportRequest;
@@ -26,7 +27,9 @@ import io.tidemark.iceberg.transfer.Importer;
 import io.tidemark.iceberg.write.Challenges;
 import io.tidemark.iceberg.write.Cookies;
 import io.tidemark.iceberg.write.Handle;
+import io.tidemark.iceberg.write.LoadMark;
 import io.tidemark.iceberg.write.Sender;
+import io.tidemark.iceberg.write.SessionReads;
 import io.tidemark.iceberg.write.TableCommitter;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
@@ -42,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.ThreadPools;
@@ -81,11 +85,15 @@ public final class IcebergCatalog {
             return Handle.in(Cookies.of(headers));
         }
 
+        SessionReads reads(Handle handle) {
+            return new SessionReads(Cookies.of(headers), handle);
+        }
+
         /** Tells the client what it has now seen of the table. */
-        Reply leaving(Handle handle, Reply reply) {
+        Reply leaving(Handle handle, SessionReads reads, Reply reply) {
             String tables = path.replaceFirst("(/namespaces/[^/]+/(?:tables/[^/]+)?).*", "$1");
-            return reply.withCookie(
-                    handle.asCookie(MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables)));
+            String table = MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables);
+            return reply.withCookies(reads.asCookies(table)).withCookie(handle.asCookie(table));
         }
 
         JsonNode json() {
@@ -128,20 +136,8 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_TABLE_EXISTS, this::tableExists);
         routes.put(Endpoint.V1_UPDATE_TABLE, this::commit);
         routes.put(Endpoint.V1_DELETE_TABLE, this::dropTable);
-        routes.put(
-                Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN,
-                call -> afterRead(
-                        call,
-                        Reply.of(followed(call.table())
-                                .map(table -> table.plan(call.json(), planning(call)))
-                                .orElseGet(
-                                        () -> new ScanPlanner(planning(call)).plan(tableToPlan(call), call.json())))));
-        // A report is all that shows the scan of a client that plans for itself.
-        routes.put(
-                Endpoint.V1_REPORT_METRICS,
-                call -> call.json().path("report-type").asText().equals("scan-report")
-                        ? afterRead(call, Reply.NO_CONTENT)
-                        : Reply.NO_CONTENT);
+        routes.put(Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN, this::plan);
+        routes.put(Endpoint.V1_REPORT_METRICS, this::takeReport);
         routes.put(
                 Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS,
                 call -> Reply.of(followed(call.table())
@@ -351,7 +347,7 @@ public final class IcebergCatalog {
         FollowedTable.refuseWrite(server, call.table());
         Sender sender = new Sender(
                 call.caller,
-                call.handle().orElse(null),
+                Cookies.of(call.headers),
                 call.client == ClientKind.WRITER,
                 ClientKind.deletesFilesAfter503(call.headers));
         Optional<TableCommitter.Appended> appended;
@@ -359,8 +355,10 @@ public final class IcebergCatalog {
             appended = committer.commit(call.table(), call.json(), sender);
         } catch (TidemarkException e) {
             // The client sends no repeat after this, and its next statement must not inherit the read.
-            if (e.code() == ErrorCode.INVALID && sender.handle() instanceof Handle handle) {
-                return call.leaving(handle.withNoRead(), Reply.error(e));
+            if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {
+                SessionReads reads = call.reads(handle);
+                reads.noteRefusal();
+                return call.leaving(handle.withNoRead(), reads, Reply.error(e));
             }
             throw e;
         }
@@ -371,8 +369,7 @@ public final class IcebergCatalog {
             TableCommitter.Appended done = appended.orElseThrow(() -> e);
             LOG.warn("Confirming an append to table '{}', which cannot be loaded", call.table(), e);
             TableLoader.Loaded receipt = loader.receipt(done.table(), done.snapshot());
-            return call.leaving(
-                    Handle.of(receipt.metadata()), loaded(receipt.metadata(), receipt.location(), call.client));
+            return marked(receipt, call, Occasion.COMMIT, call.client);
         }
     }
 
@@ -411,19 +408,61 @@ public final class IcebergCatalog {
                 && call.dialect == Dialect.JAVA
                 && occasion == Occasion.OPEN
                 && loader.needsPlans(server, table);
-        Handle anew = Handle.of(loaded.metadata());
-        return call.leaving(
-                call.handle()
-                        .filter(_ -> occasion == Occasion.REFRESH)
-                        .map(open -> open.refreshedTo(anew))
-                        .orElse(anew),
-                loaded(loaded.metadata(), loaded.location(), needsPlans ? ClientKind.PLANNING : call.client));
+        return marked(loaded, call, occasion, needsPlans ? ClientKind.PLANNING : call.client);
     }
 
-    private static Reply afterRead(Call call, Reply reply) {
-        return call.handle()
-                .map(handle -> call.leaving(handle.afterRead(), reply))
-                .orElse(reply);
+    private static Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
+        Handle anew = Handle.of(loaded.metadata());
+        Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
+        SessionReads reads = call.reads(anew);
+        int mark = reads.noteLoad(anew.loadedAt());
+        JsonNode metadata = loaded.metadata();
+        String location = loaded.location();
+        if (LoadMark.isServedFor(loaded.table())
+                && (call.dialect == Dialect.JAVA || (mark > 0 && !call.dialect.isPython()))) {
+            metadata = LoadMark.addedTo(metadata, mark);
+            // Iceberg Java ignores metadata at the location that it has, and so would keep its old mark.
+            if (mark > 0
+                    && open.filter(handle -> handle.loadedAt() == anew.loadedAt())
+                            .isPresent()) {
+                location = loaded.place().apply(metadata);
+            }
+        }
+        return call.leaving(
+                open.map(handle -> handle.refreshedTo(anew)).orElse(anew), reads, loaded(metadata, location, client));
+    }
+
+    private Reply plan(Call call) {
+        if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {
+            return Reply.of(followed.plan(call.json(), planning(call)));
+        }
+        CatalogTable table = tableToPlan(call);
+        JsonNode request = call.json();
+        Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
+        return afterRead(call, () -> ScannedSnapshot.ofPlan(table.state(), request), reply);
+    }
+
+    /** A report is all that shows the scan of a client that plans for itself, and none is sent twice. */
+    private Reply takeReport(Call call) {
+        JsonNode report = call.json();
+        if (!report.path("report-type").asText().equals("scan-report")) {
+            return Reply.NO_CONTENT;
+        }
+        try {
+            return afterRead(
+                    call, () -> ScannedSnapshot.ofReport(server.table(call.table()), report), Reply.NO_CONTENT);
+        } catch (TidemarkException e) {
+            return afterRead(call, Optional::empty, Reply.NO_CONTENT);
+        }
+    }
+
+    private static Reply afterRead(Call call, Supplier<Optional<Long>> scanned, Reply reply) {
+        if (!(call.handle().orElse(null) instanceof Handle handle)) {
+            return reply;
+        }
+        SessionReads reads = call.reads(handle);
+        reads.noteScan(scanned.get().orElse(handle.loadedAt()), handle.loadedAt());
+        return call.leaving(handle.afterRead(), reads, reply);
     }
 
     private static Reply loaded(JsonNode metadata, @Nullable String location, ClientKind client) {

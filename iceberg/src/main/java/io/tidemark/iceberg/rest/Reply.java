@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.metadata.Json;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -13,12 +13,15 @@ import java.util.stream.Stream;
 
 /** An HTTP response. Its body is JSON, or empty. */
 @SuppressWarnings("ArrayRecordComponent")
-public record Reply(int status, Map<String, String> headers, byte[] body) {
+public record Reply(int status, Map<String, String> headers, byte[] body, List<String> cookies) {
     static final Reply NO_CONTENT = new Reply(204, Map.of(), new byte[0]);
 
-    private static final String SET_COOKIE = "Set-Cookie";
     private static final Pattern PLANNING = Pattern.compile("/namespaces/[^/]+/tables/[^/]+/(plan|tasks)$");
     private static final Map<String, String> JSON = Map.of("Content-Type", "application/json");
+
+    Reply(int status, Map<String, String> headers, byte[] body) {
+        this(status, headers, body, List.of());
+    }
 
     static Reply of(JsonNode body) {
         return new Reply(200, JSON, Json.bytes(body));
@@ -33,13 +36,19 @@ public record Reply(int status, Map<String, String> headers, byte[] body) {
     }
 
     boolean setsCookie() {
-        return headers.containsKey(SET_COOKIE);
+        return !cookies.isEmpty();
     }
 
     Reply withCookie(String cookie) {
-        Map<String, String> all = new HashMap<>(headers);
-        all.put(SET_COOKIE, cookie);
-        return new Reply(status, all, body);
+        return withCookies(List.of(cookie));
+    }
+
+    Reply withCookies(List<String> more) {
+        return new Reply(
+                status,
+                headers,
+                body,
+                Stream.concat(cookies.stream(), more.stream()).toList());
     }
 
     /** Routes that are not of Iceberg's protocol report errors as the rest of the HTTP API does. */

@@ -103,11 +103,7 @@ final class Append {
             }
         }
         long base = instantOf(parent, state);
-        String rebase = state.header().properties().get(ServedProperties.REBASE_APPENDS);
-        if ("false".equals(rebase) && summary.rebasesItself() && readOf(state, sender) instanceof Long readAt) {
-            new WritesSince(state, readAt, true).requireNone();
-        }
-        boolean rebased = !"false".equals(rebase) && (summary.job().isPresent() || isBlind(state, base, sender));
+        boolean rebased = !forbidsRebasing(state) && (summary.job().isPresent() || isBlind(state, base, sender));
         return terms(rebased ? null : base, summary.job().isPresent() ? base : Long.MAX_VALUE);
     }
 
@@ -119,7 +115,7 @@ final class Append {
         if (!summary.blind() || !onlyAppends()) {
             return false;
         }
-        if (readOf(state, sender) instanceof Long readAt) {
+        if (newestRead(state, sender) instanceof Long readAt) {
             // Had it checked its read against later commits, that file would have stopped it.
             return summary.rebasesItself() && new WritesSince(state, readAt, true).addedAFileBy(base);
         }
@@ -139,12 +135,24 @@ final class Append {
                 || "true".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
     }
 
+    private static boolean forbidsRebasing(TableState state) {
+        return "false".equals(state.header().properties().get(ServedProperties.REBASE_APPENDS));
+    }
+
+    void requireCurrentRead(TableState state, ClientFiles files, Sender sender) {
+        if (forbidsRebasing(state)
+                && summary.rebasesItself()
+                && oldestRead(state, files, sender) instanceof Long readAt) {
+            new WritesSince(state, readAt, true).requireNone();
+        }
+    }
+
     /** The commits that must not have written one of its keys. */
-    Optional<WritesSince> rivals(TableState state, Sender sender) {
+    Optional<WritesSince> rivals(TableState state, ClientFiles files, Sender sender) {
         if (!state.schema().keyed() || !summary.byEngine() || !summary.rebasesItself()) {
             return Optional.empty();
         }
-        if (readOf(state, sender) instanceof Long readAt) {
+        if (oldestRead(state, files, sender) instanceof Long readAt) {
             return Optional.of(new WritesSince(state, readAt, true));
         }
         return sender.hidesItsReads(state) && !isSaidToBeBlind(state, sender)
@@ -152,13 +160,31 @@ final class Append {
                 : Optional.empty();
     }
 
-    private @Nullable Long readOf(TableState state, Sender sender) {
-        if (sender.beganEmpty(state)
-                && summary.byEngine()
-                && summary.rebasesItself()
-                && !isSaidToBeBlind(state, sender)) {
-            return 0L;
+    /** The earliest instant at which it may have looked for its keys. */
+    private @Nullable Long oldestRead(TableState state, ClientFiles files, Sender sender) {
+        if (!summary.ofStatement() || !LoadMark.isServedFor(state.header())) {
+            return lastRead(state, sender);
         }
+        int mark = files.marks().stream().min(Integer::compare).orElse(Integer.MAX_VALUE);
+        return readsAfter(mark, state, sender).min(Long::compare).orElse(null);
+    }
+
+    /** The latest instant from which it may have checked later commits. */
+    private @Nullable Long newestRead(TableState state, Sender sender) {
+        if (!summary.ofStatement()) {
+            return lastRead(state, sender);
+        }
+        return readsAfter(0, state, sender).max(Long::compare).orElse(null);
+    }
+
+    /** A read of the empty table is only presumed, so it does not count against someone's word. */
+    private Stream<Long> readsAfter(int mark, TableState state, Sender sender) {
+        return sender.readsOf(state).stream()
+                .flatMap(reads -> reads.after(mark).boxed())
+                .filter(instant -> instant > 0 || !isSaidToBeBlind(state, sender));
+    }
+
+    private @Nullable Long lastRead(TableState state, Sender sender) {
         return summary.ofStream() ? null : sender.readOf(state);
     }
 

@@ -46,6 +46,11 @@ record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean b
         return Set.of(QUERY, EPOCH).containsAll(notes.keySet());
     }
 
+    /** Other statements of its session may have run at the same time. */
+    boolean ofStatement() {
+        return byEngine && rebasesItself && !ofStream();
+    }
+
     boolean ofStream() {
         return notes.containsKey(QUERY) || job().isPresent();
     }

@@ -30,11 +30,11 @@ import org.apache.iceberg.PartitionSpec;
  *
  * @param data the data files' locations, in order
  * @param metadata the client's manifests and lists, which nothing needs after the commit
+ * @param marks each manifest's {@link LoadMark}
  * @param io reads the data and delete files, from the places that the table may
  */
-record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> metadata, StoreFileIO io) {
-    private static final Map<Integer, PartitionSpec> UNPARTITIONED = Map.of(0, PartitionSpec.unpartitioned());
-
+record ClientFiles(
+        List<String> data, List<DeleteFile> deletes, List<String> metadata, List<Integer> marks, StoreFileIO io) {
     static ClientFiles read(
             ObjectStore store, ImportPolicy policy, TablePaths paths, List<org.apache.iceberg.Snapshot> snapshots) {
         StoreFileIO metadataIo = new StoreFileIO(
@@ -45,7 +45,8 @@ record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> met
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming(), path)
                         .orElseGet(() -> policy.check(IcebergPaths.toUri(path))));
-        ClientFiles files = new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo);
+        ClientFiles files =
+                new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
             files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
@@ -91,15 +92,17 @@ record ClientFiles(List<String> data, List<DeleteFile> deletes, List<String> met
         if (manifest.hasDeletedFiles()) {
             throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
         }
-        if (manifest.partitionSpecId() != 0) {
+        if (!LoadMark.isUnpartitioned(manifest.partitionSpecId())) {
             throw Updates.refuse("take " + manifest.path(), "its files must have no partition");
         }
         metadata.add(metadataIo.locate(manifest.path()));
+        marks.add(LoadMark.of(manifest.partitionSpecId()));
+        Map<Integer, PartitionSpec> specs = Map.of(manifest.partitionSpecId(), PartitionSpec.unpartitioned());
         if (manifest.content() == ManifestContent.DATA) {
-            added(manifest, ManifestFiles.read(manifest, metadataIo, UNPARTITIONED))
+            added(manifest, ManifestFiles.read(manifest, metadataIo, specs))
                     .forEach(file -> data.add(io.locate(file.location())));
         } else {
-            deletes.addAll(added(manifest, ManifestFiles.readDeleteManifest(manifest, metadataIo, UNPARTITIONED)));
+            deletes.addAll(added(manifest, ManifestFiles.readDeleteManifest(manifest, metadataIo, specs)));
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.write;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Those of one request. Iceberg Java and PyIceberg both return the cookies that they are given. */
 public record Cookies(String header) {
@@ -17,6 +18,11 @@ public record Cookies(String header) {
 
     public boolean areReturned() {
         return header.contains(PREFIX);
+    }
+
+    Stream<String> names() {
+        return Arrays.stream(header.split(";"))
+                .map(cookie -> cookie.replaceFirst("=.*", "").strip());
     }
 
     Optional<String> get(String name) {

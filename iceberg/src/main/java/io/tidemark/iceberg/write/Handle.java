@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
  * it commits. The client keeps this in a cookie, so that any server can take its next request.
  *
  * @param loadedAt the instant of the metadata that it got last
- * @param readAt the instant of the metadata that it last planned a scan from, unless it has committed or opened the table since
- * @param beganEmpty it began from a table with no snapshot, which Iceberg Java scans with no request
+ * @param readAt the instant of the metadata that it last planned a scan from, unless it has committed or opened the table
+ *     since. That suits a program. An engine runs many statements at once, and needs {@link SessionReads}.
  */
-public record Handle(String uuid, long loadedAt, @Nullable Long readAt, boolean beganEmpty) {
+public record Handle(String uuid, long loadedAt, @Nullable Long readAt) {
     private static final String COOKIE = Cookies.PREFIX + "table";
-    private static final Pattern FORM =
-            Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})(?:\\.([0-9]{1,18}))?(\\.empty)?");
+    private static final Pattern FORM = Pattern.compile("([0-9a-f-]{36})\\.([0-9]{1,18})(?:\\.([0-9]{1,18}))?");
 
     public static Optional<Handle> in(Cookies cookies) {
         return cookies.get(COOKIE)
@@ -27,8 +26,7 @@ public record Handle(String uuid, long loadedAt, @Nullable Long readAt, boolean 
                 .map(parts -> new Handle(
                         parts.group(1),
                         Long.parseLong(parts.group(2)),
-                        parts.group(3) == null ? null : Long.valueOf(parts.group(3)),
-                        parts.group(4) != null));
+                        parts.group(3) == null ? null : Long.valueOf(parts.group(3))));
     }
 
     /** That of a client which begins anew from this metadata. */
@@ -36,26 +34,24 @@ public record Handle(String uuid, long loadedAt, @Nullable Long readAt, boolean 
         return new Handle(
                 metadata.path("table-uuid").asText(),
                 metadata.path("last-sequence-number").asLong(),
-                null,
-                metadata.path("snapshots").isEmpty());
+                null);
     }
 
     public Handle refreshedTo(Handle later) {
-        return uuid.equals(later.uuid) ? new Handle(uuid, later.loadedAt, readAt, beganEmpty) : later;
+        return uuid.equals(later.uuid) ? new Handle(uuid, later.loadedAt, readAt) : later;
     }
 
     public Handle afterRead() {
-        return new Handle(uuid, loadedAt, loadedAt, false);
+        return new Handle(uuid, loadedAt, loadedAt);
     }
 
     public Handle withNoRead() {
-        return new Handle(uuid, loadedAt, null, false);
+        return new Handle(uuid, loadedAt, null);
     }
 
     /** The path keeps it out of the requests for other tables, of which a client may use thousands. */
     public String asCookie(String tablePath) {
-        return COOKIE + "=" + uuid + "." + loadedAt + (readAt == null ? "" : "." + readAt)
-                + (beganEmpty ? ".empty" : "") + "; Path=" + tablePath;
+        return COOKIE + "=" + uuid + "." + loadedAt + (readAt == null ? "" : "." + readAt) + "; Path=" + tablePath;
     }
 
     boolean isOf(String tableId) {

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.write;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.timeline.state.TableState;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,19 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param onlyWrites its options say that its appends rest on nothing that it has read
  * @param deletesAfter503 see {@link OwnCopies}
  */
-public record Sender(Caller caller, @Nullable Handle handle, boolean onlyWrites, boolean deletesAfter503) {
+public record Sender(Caller caller, Cookies cookies, boolean onlyWrites, boolean deletesAfter503) {
     /** Without the table's cookie nothing shows whether it has read. A server before level 4 may have set none. */
     boolean hidesItsReads(TableState table) {
-        return table.header().level() > FeatureLevel.LEAST && (handle == null || !handle.isOf(table.id()));
+        return table.header().level() > FeatureLevel.LEAST && handleOf(table).isEmpty();
     }
 
-    boolean beganEmpty(TableState table) {
-        return handle != null && handle.isOf(table.id()) && handle.beganEmpty();
+    Optional<SessionReads> readsOf(TableState table) {
+        return handleOf(table).map(handle -> new SessionReads(cookies, handle));
     }
 
-    /** The instant of a read that its commit may rest on. */
+    /** The instant of the read that came just before its commit. */
     @Nullable
     Long readOf(TableState table) {
-        return handle != null && handle.isOf(table.id()) ? handle.readAt() : null;
+        return handleOf(table).map(Handle::readAt).orElse(null);
+    }
+
+    private Optional<Handle> handleOf(TableState table) {
+        return Handle.in(cookies).filter(handle -> handle.isOf(table.id()));
     }
 }

@@ -174,12 +174,13 @@ public final class TableCommitter {
         SnapshotTerms terms = append.terms(state, requirements, sender);
         try {
             ClientFiles files = append.files(context.store(), policy, state.header());
+            append.requireCurrentRead(state, files, sender);
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
             if (files.deletes().isEmpty()) {
                 new ReplacedValues(state, server.reader(state)).requireNoneLostByAddedFiles(prepared.files());
             }
-            if (append.rivals(state, sender).orElse(null) instanceof WritesSince rivals) {
+            if (append.rivals(state, files, sender).orElse(null) instanceof WritesSince rivals) {
                 commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());
             } else {
                 server.execute(state, prepared.commit().apply(terms), sender.caller());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.iceberg.metadata.Json;
+import io.tidemark.timeline.state.TableState;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -32,7 +33,7 @@ class SharedLoadsTest {
                 long seen = commits.get();
                 Thread.yield();
                 running.decrementAndGet();
-                return new TableLoader.Loaded(String.valueOf(seen), Json.object());
+                return loadedAt(String.valueOf(seen));
             });
             return assertThat(Long.parseLong(loaded.location())).isGreaterThanOrEqualTo(own);
         });
@@ -44,8 +45,11 @@ class SharedLoadsTest {
                     throw ErrorCode.UNAVAILABLE.error("away");
                 }))
                 .hasMessage("away");
-        assertThat(loads.load("t", queued -> new TableLoader.Loaded("queued " + queued, Json.object()))
-                        .location())
+        assertThat(loads.load("t", queued -> loadedAt("queued " + queued)).location())
                 .isEqualTo("queued false");
+    }
+
+    private static TableLoader.Loaded loadedAt(String location) {
+        return new TableLoader.Loaded(TableState.UNBORN.header(), location, Json.object(), _ -> location);
     }
 }

@@ -71,7 +71,7 @@ class ChallengesTest {
             byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
             sent.add(() -> catalog.handle(method, path, Map.of(), headers, bytes, Caller.PRESENT, _ -> {}));
             Reply reply = sent.getLast().get();
-            if (keepsCookies && reply.headers().get("Set-Cookie") instanceof String cookie) {
+            for (String cookie : keepsCookies ? reply.cookies() : List.<String>of()) {
                 String[] words = cookie.split("[=;]", 3);
                 cookies.put(words[0], words[1]);
             }

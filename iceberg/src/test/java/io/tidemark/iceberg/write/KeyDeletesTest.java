@@ -47,6 +47,7 @@ class KeyDeletesTest {
                 List.of(),
                 List.of(deleteFile(count, key)),
                 List.of(),
+                List.of(),
                 new StoreFileIO(store, UnaryOperator.identity()));
         try (SystemScheduler scheduler = new SystemScheduler()) {
             NodeContext context = new NodeContext(

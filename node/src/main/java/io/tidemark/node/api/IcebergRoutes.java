@@ -56,6 +56,7 @@ public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLaten
         }
         exchange.setStatus(reply.status());
         reply.headers().forEach(exchange::setHeader);
+        reply.cookies().forEach(exchange::addCookie);
         if (reply.body().length > 0) {
             exchange.send(Json.MEDIA_TYPE, reply.body());
         }

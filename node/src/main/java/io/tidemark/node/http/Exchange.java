@@ -196,6 +196,10 @@ public final class Exchange {
         response.getHeaders().put(name, value);
     }
 
+    public void addCookie(String cookie) {
+        response.getHeaders().add(HttpHeader.SET_COOKIE, cookie);
+    }
+
     public void sendJson(Object value) throws IOException {
         send(Json.MEDIA_TYPE, Json.bytes(value));
     }
