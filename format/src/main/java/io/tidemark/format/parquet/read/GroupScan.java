@@ -11,6 +11,7 @@ import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 
@@ -29,6 +30,7 @@ final class GroupScan {
     private final OpenFile file;
     private final List<Leaf> leaves;
     private final List<Page> pages;
+    private final BitSet readTwice = new BitSet();
     private final HighWater bufferMemory;
     private final long bufferBytes;
     private final Deque<Loaded> loaded = new ArrayDeque<>();
@@ -40,6 +42,11 @@ final class GroupScan {
         this.bufferMemory = new HighWater(memory);
         this.file = file;
         this.leaves = projection.sources().stream().map(Projection.Source::leaf).toList();
+        BitSet read = new BitSet();
+        for (Leaf leaf : leaves) {
+            readTwice.set(leaf.index(), read.get(leaf.index()));
+            read.set(leaf.index());
+        }
         this.pages = leaves.stream().map(leaf -> new Page(memory)).toList();
         this.bufferBytes = file.stored().store().distance().near()
                 ? Math.min(BUFFER_BYTES, NEAR_BYTES_PER_COLUMN * Math.max(1, leaves.size()))
@@ -77,7 +84,13 @@ final class GroupScan {
                     chunk.start(),
                     chunk.end(),
                     next.windows().get(i).bytes());
-            streams.add(new PageStream(chunk, window.overwritingLoaded(), 0, null, pages.get(i)));
+            // Two windows on one chunk begin in the same array.
+            streams.add(new PageStream(
+                    chunk,
+                    readTwice.get(leaves.get(i).index()) ? window : window.overwritingLoaded(),
+                    0,
+                    null,
+                    pages.get(i)));
         }
         return new OpenGroup(next.group().rows(), streams);
     }
