@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -89,9 +90,10 @@ final class DeltaLog {
     private Latest load() {
         Kernel kernel = new Kernel(table);
         LogSegment segment = kernel.segment(Optional.empty());
-        // It is read first, so that the next look notices a table that takes this one's place meanwhile.
-        Commit last = find(segment.getVersion())
+        // Its tag is taken first, so that the next look notices a table that takes this one's place meanwhile.
+        ObjectInfo file = stat(segment.getVersion())
                 .orElseThrow(() -> new MissingObjectException(table.commit(segment.getVersion())));
+        CompletableFuture<Commit> last = table.scheduler().fork(() -> Commit.read(table, file));
         var found = kernel.definition(segment);
         Commit.Metadata metadata = new Commit.Metadata(
                 found.metadata.getId(),
@@ -99,7 +101,7 @@ final class DeltaLog {
                 found.metadata.getSchemaString(),
                 found.metadata.getConfiguration());
         return new Latest(
-                List.of(last),
+                List.of(table.scheduler().await(last)),
                 new Protocol(
                         found.protocol.getMinReaderVersion(),
                         found.protocol.getReaderFeatures(),

@@ -2,7 +2,9 @@ package io.tidemark.delta;
 
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.timeline.state.Provenance;
+import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +31,12 @@ record FileAction(
             @Nullable FileAction add,
             @Nullable FileAction remove,
             @Nullable FileAction sidecar) {}
+
+    static List<Line> linesOf(TableFolder table, String location) {
+        List<Line> lines = new ArrayList<>();
+        DeltaJson.forEachLine(new ByteArrayInputStream(table.store().get(location)), Line.class, lines::add);
+        return lines;
+    }
 
     /** A later action with the same key takes this one's place. */
     String key() {

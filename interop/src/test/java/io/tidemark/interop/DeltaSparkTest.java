@@ -2,13 +2,17 @@ package io.tidemark.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.interop.source.Scrape;
+import io.tidemark.minio.MinioServer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -17,6 +21,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,6 +32,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Each feature of a Delta table that stock Spark writes. */
 @Tag("slow")
@@ -174,6 +182,54 @@ class DeltaSparkTest {
     }
 
     @Test
+    void aTableOnS3IsFollowedAcrossALogThatWasCleanedMeanwhile() throws IOException {
+        assumeTrue(MinioServer.isRequiredOrInstalled());
+        try (MinioServer minio = MinioServer.start(folder.resolve("minio"));
+                S3Client s3 = S3Client.builder()
+                        .endpointOverride(minio.endpoint())
+                        .forcePathStyle(true)
+                        .region(Region.US_EAST_1)
+                        .credentialsProvider(() -> AwsBasicCredentials.create(
+                                minio.environment().get("AWS_ACCESS_KEY_ID"),
+                                minio.environment().get("AWS_SECRET_ACCESS_KEY")))
+                        .build();
+                TestCluster onS3 = new TestCluster(
+                        folder,
+                        "on-s3",
+                        options -> options.servers(1)
+                                .store(minio.createBucket("tidemark").toString())
+                                .allow("s3://lake/")
+                                .environment(minio.environment()))) {
+            minio.createBucket("lake");
+            sql(
+                    "CREATE TABLE $ USING delta PARTITIONED BY (p) TBLPROPERTIES ('delta.enableDeletionVectors'='true', 'delta.checkpointInterval'='3') AS SELECT int(id), 'a b:+' AS p FROM range(5)");
+            upload(s3);
+            table = onS3.client.followDelta(name, "s3a://lake/the table", null);
+            index("id");
+            for (int id = 1; id <= 3; id++) {
+                sql("DELETE FROM $ WHERE id = " + id);
+                if (id == 1) {
+                    upload(s3);
+                    assertThat(ids("id", 1L)).isEmpty();
+                }
+            }
+            for (int version = 0; version < 3; version++) {
+                String commit = "_delta_log/%020d.json".formatted(version);
+                Files.delete(place.resolve(commit));
+                s3.deleteObject(request -> request.bucket("lake").key("the table/" + commit));
+            }
+            upload(s3);
+            await().ignoreExceptions()
+                    .untilAsserted(() ->
+                            assertThat(onS3.scan(name)).containsExactly(List.of("0", "a b:+"), List.of("4", "a b:+")));
+            assertThat(rows(Read.latest().atSnapshot(1))).hasSize(4);
+            assertThatThrownBy(() -> rows(Read.latest().atSnapshot(2)))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+            assertExact("id");
+        }
+    }
+
+    @Test
     void aReplacementIsFollowedAndANewTableInItsPlaceIsNot() throws IOException {
         sql("CREATE TABLE $ USING delta AS SELECT 1 AS id");
         follow();
@@ -222,6 +278,16 @@ class DeltaSparkTest {
                     .mapToLong(file -> Long.parseLong(file.replace(".json", "")))
                     .max()
                     .orElseThrow();
+        }
+    }
+
+    /** The commits go last, as a writer's do. */
+    private void upload(S3Client s3) throws IOException {
+        try (Stream<Path> files = Files.walk(place)) {
+            files.filter(Files::isRegularFile)
+                    .sorted(Comparator.comparing(file -> file.toString().matches(".*/[0-9]+\\.json")))
+                    .forEach(file -> s3.putObject(
+                            request -> request.bucket("lake").key("the table/" + place.relativize(file)), file));
         }
     }
 

@@ -75,6 +75,19 @@ final class FollowMutations {
                     "Ignore it",
                     new Edit("FindDeletes", "found.get(i).mayRevive()", "false")),
             new Mutation(
+                    "follow-restated-file",
+                    "A Delta commit may add a file that the table already has",
+                    "Take it in again",
+                    new Edit(
+                            "NamedChanges",
+                            "before.put(name, after.getOrDefault(name, 0L));",
+                            "before.put(name, after.getOrDefault(name, 0L)); added.add(file);")),
+            new Mutation(
+                    "follow-stale-removal",
+                    "A Delta commit removes a file only together with the vector that it has",
+                    "Go by the name alone",
+                    new Edit("NamedChanges", "deadRowsOf(name, held) == before.getOrDefault(name, 0L)", "true")),
+            new Mutation(
                     "follow-renewal",
                     "A file in which a row lives again gets a new id",
                     "Keep its id, and replace its vector",

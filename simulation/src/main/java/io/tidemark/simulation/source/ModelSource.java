@@ -61,6 +61,7 @@ public final class ModelSource {
     private final LongSupplier nanos;
     private final Set<String> deleted = new HashSet<>();
     private boolean away;
+    private boolean delta;
 
     public ModelSource(Schema schema, ObjectStore objects, LongSupplier nanos) {
         this.nanos = nanos;
@@ -86,6 +87,15 @@ public final class ModelSource {
     public int placeInHistory(Duration ago) {
         return Objects.requireNonNull(placeByNanos.floorEntry(nanos.getAsLong() - ago.toNanos()))
                 .getValue();
+    }
+
+    /** From now on it has one line of versions and one vector for a file, and its commits go by name. */
+    public void takeDeltasManners() {
+        delta = true;
+    }
+
+    boolean isDelta() {
+        return delta;
     }
 
     public void setAway(boolean isAway) {
@@ -180,7 +190,7 @@ public final class ModelSource {
                 log.clear();
             }
         }
-        return new Head(schema, current().snapshot, Map.copyOf(retained), log);
+        return new Head(schema, current().snapshot, Map.copyOf(retained), log, delta);
     }
 
     private String unlessDeleted(String location) {
@@ -190,11 +200,26 @@ public final class ModelSource {
         return location;
     }
 
-    private record Head(Schema schema, SourceSnapshot current, Map<Long, Version> retained, List<Logged> log)
+    private record Head(
+            Schema schema, SourceSnapshot current, Map<Long, Version> retained, List<Logged> log, boolean delta)
             implements SourceHead {
         @Override
         public String uuid() {
             return UUID;
+        }
+
+        @Override
+        public boolean stillHas(SourceSnapshot followed) {
+            return delta || has(followed.id());
+        }
+
+        @Override
+        public Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
+            return Optional.of(log.stream()
+                            .filter(entry -> entry.snapshotId() > followed.id())
+                            .flatMap(entry -> find(entry.snapshotId()).stream())
+                            .toList())
+                    .filter(_ -> delta);
         }
 
         @Override

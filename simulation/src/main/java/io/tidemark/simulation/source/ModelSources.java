@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /** How one process sees the source: a look takes time each way, and all else is read from the store. */
@@ -41,6 +42,25 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
         return head;
     }
 
+    /** Some commits add a file that is there already, and some remove one with a vector that it no longer has, to no effect. */
+    private static Difference asDeltaSays(List<SourceFile> before, List<SourceFile> after, long version) {
+        List<SourceFile> added = Difference.minus(after, before, SourceFile::key);
+        List<SourceFile> removed = Difference.minus(before, after, SourceFile::key);
+        for (SourceFile file : before.stream().filter(SourceFile::holdsRows).toList()) {
+            Predicate<SourceFile> itsOwn =
+                    entry -> entry.equals(file) || file.location().equals(entry.referenced());
+            List<SourceFile> entries = before.stream().filter(itsOwn).toList();
+            if (Stream.concat(added.stream(), removed.stream()).noneMatch(itsOwn)) {
+                if (version % 5 == 0) {
+                    added.addAll(entries);
+                } else if (version % 7 == 0 && entries.size() > 1) {
+                    removed.add(file);
+                }
+            }
+        }
+        return new Difference(added, removed, List.of(), true);
+    }
+
     @Override
     public SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache) {
         ParquetFiles parquet = new ParquetFiles(store, scheduler, cache);
@@ -50,6 +70,9 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
                 List<SourceFile> before = filesAt(from.listing());
                 List<SourceFile> after = filesAt(to.listing());
                 List<SourceFile> added = Difference.minus(after, before, SourceFile::key);
+                if (source.isDelta()) {
+                    return Optional.of(asDeltaSays(before, after, to.id())).filter(_ -> to.parentId() == from.id());
+                }
                 List<SourceFile> standing = before.stream()
                         .filter(old -> !old.holdsRows() && after.contains(old))
                         .filter(old -> added.stream()

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.source;
 
+import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -52,16 +53,16 @@ public final class SourceWriter {
         List<SourceFile> data =
                 source.current().files().filter(SourceFile::holdsRows).toList();
         sequence++;
-        switch (data.isEmpty() ? 0 : dice.nextInt(14)) {
+        switch (data.isEmpty()
+                ? 0
+                : source.isDelta() ? dice.among(0, 0, 0, 7, 7, 7, 8, 11, 12, 13) : dice.nextInt(14)) {
             case 0, 1, 2 -> write(false);
             case 3, 4, 5 -> write(true);
             case 6 -> deletePositions(data);
             case 7 -> replaceVector(dice.oneOf(data));
             case 8 -> copyOnWrite(dice.oneOf(data));
             case 9, 10 -> rewrite(dice.oneOf(data));
-            case 11 ->
-                source.makeCurrent(
-                        dice.oneOf(source.ancestry().stream().limit(4).toList()));
+            case 11 -> goBackTo(dice.oneOf(source.ancestry().stream().limit(4).toList()));
             case 12 -> commit(List.of(), List.of(data.getFirst()), liveIn(data.getFirst()), List.of());
             default -> source.expireAllBut(dice.among(1, 1, 3));
         }
@@ -73,7 +74,7 @@ public final class SourceWriter {
         Version before = source.current();
         sequence++;
         write(false);
-        return () -> source.makeCurrent(before);
+        return () -> goBackTo(before);
     }
 
     public void upsert() {
@@ -92,7 +93,7 @@ public final class SourceWriter {
         SourceFile file = data.isEmpty() ? null : dice.oneOf(data);
         if (file == null || dice.chance(0.4)) {
             write(false);
-        } else if (dice.nextBoolean()) {
+        } else if (source.isDelta() || dice.nextBoolean()) {
             commit(List.of(), List.of(file), liveIn(file), List.of());
         } else {
             Object[] row = liveIn(file).getFirst();
@@ -105,6 +106,22 @@ public final class SourceWriter {
                     List.of());
         }
         source.passOffAs(old);
+    }
+
+    /** Delta's restore is a new version. */
+    private void goBackTo(Version old) {
+        if (!source.isDelta()) {
+            source.makeCurrent(old);
+            return;
+        }
+        sequence++;
+        List<SourceFile> then = old.files().toList();
+        List<SourceFile> now = source.current().files().toList();
+        commit(
+                Difference.minus(then, now, SourceFile::key),
+                Difference.minus(now, then, SourceFile::key),
+                source.current().rows(),
+                old.rows());
     }
 
     private void write(boolean upsert) {
@@ -196,8 +213,15 @@ public final class SourceWriter {
     }
 
     private void commit(
-            List<SourceFile> added, List<SourceFile> removed, List<Object[]> rowsGone, List<Object[]> rowsCome) {
+            List<SourceFile> added, List<SourceFile> named, List<Object[]> rowsGone, List<Object[]> rowsCome) {
         Version parent = source.current();
+        // In Delta a vector goes with its file.
+        List<SourceFile> removed = parent.files()
+                .filter(file -> named.contains(file)
+                        || (source.isDelta()
+                                && named.stream()
+                                        .anyMatch(data -> data.location().equals(file.referenced()))))
+                .toList();
         long id = 1_000_000 + sequence;
         boolean merges = dice.chance(0.2);
         List<Manifest> manifests = new ArrayList<>();
@@ -264,7 +288,7 @@ public final class SourceWriter {
         return new SourceFile(
                 location,
                 0,
-                1,
+                positions.values().stream().flatMap(List::stream).distinct().count(),
                 new Provenance(sequence, partition),
                 Map.of(),
                 new SourceFile.Deletes(List.of(), false, referenced, null));

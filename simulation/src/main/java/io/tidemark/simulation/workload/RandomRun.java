@@ -2,6 +2,7 @@ package io.tidemark.simulation.workload;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Oddity;
@@ -166,6 +167,10 @@ public final class RandomRun {
 
     private SourceWriter followSource(Client director) {
         ModelSource source = cluster.source();
+        if (Follower.isAtLevel4(cluster.oracle().state()) && dice.chance(0.35)) {
+            world.note(() -> "the source has Delta's manners");
+            source.takeDeltasManners();
+        }
         SourceWriter writer = new SourceWriter(source, world, () -> rows.rows(Shape.FOLLOWED));
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
         cluster.oracle().follow(source);
