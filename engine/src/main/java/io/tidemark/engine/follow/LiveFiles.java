@@ -49,7 +49,10 @@ record LiveFiles(TreePSet<Entry> byLocation, TreePSet<Entry> byPartition) {
     /** A sign of changes that were worked out from a list as it was cached, before its source overwrote it. */
     boolean haveAnyAddedBy(List<Difference> steps) {
         return Difference.minus(
-                        steps.stream().flatMap(step -> step.added().stream()).toList(),
+                        steps.stream()
+                                .filter(step -> !step.byName())
+                                .flatMap(step -> step.added().stream())
+                                .toList(),
                         steps.stream().flatMap(step -> step.removed().stream()).toList(),
                         SourceFile::key)
                 .stream()
