@@ -6,6 +6,7 @@ from ..record import Call, Fault
 from .answers import judge_answers
 from .builds import Build, gather_builds, judge_build
 from .commits import Commit, gather_commits, judge_commits
+from .deletions import judge_deletions
 from .drops import judge_drops
 from .errors import judge_errors
 from .existence import judge_columns, judge_existence
@@ -56,7 +57,10 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_columns(calls, verdict)
         judge_freshness(calls, seen, timeline, verdict)
         judge_retention(definition["retain_seconds"] - skew, calls, commits, timeline, verdict)
-        judge_answers(definition, calls, commits, builds, verdict)
+        if any(call.kind == "delete" for call in calls):
+            judge_deletions(definition, calls, commits, seen, verdict)
+        else:
+            judge_answers(definition, calls, commits, builds, verdict)
         judge_errors(definition["request_seconds"] - skew, calls, commits, builds, verdict)
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)
@@ -71,6 +75,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     followed_reads = sum(judge_following(by_table[table], verdict) for table in followed)
     verdict.figures = figures(record, all_commits, all_builds, faults)
     verdict.figures["plans_of_rows"] = judge_plans(record, verdict)
+    verdict.figures["deletions"] = len({call.reply["instant"] for call in record if call.kind == "delete" and call.ok})
     verdict.figures["commits_by_level"] = commits_by_level
     verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
     return verdict

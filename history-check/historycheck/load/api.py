@@ -23,6 +23,7 @@ _ROUTES = {
     "timeline": ("GET", "/tables/{table}/timeline"),
     "upload": ("POST", "/tables/{table}/parts"),
     "commit": ("POST", "/tables/{table}/commits"),
+    "delete": ("POST", "/tables/{table}/deletes"),
     "scan": ("GET", "/tables/{table}/rows"),
     "compact": ("POST", "/tables/{table}/compact"),
     "clean": ("POST", "/tables/{table}/clean"),

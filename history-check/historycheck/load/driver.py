@@ -15,6 +15,7 @@ from .flicker import flicker
 from .follower import Follower
 from .lake import Lake
 from .operator import Builder, Janitor
+from .pruner import Pruner
 from .reader import Reader
 from .recycler import recycle
 from .session import Client, GaveUp, Run, Session
@@ -35,6 +36,7 @@ def record(options: Namespace) -> None:
     large = [Session(run, bulk_table(options.seed, options.bulk_rows))] if options.bulk_rows else []
     bulks = [Bulk(session) for session in large]
     followers = [Follower(run, options.source)] if options.source else []
+    pruner = Pruner(run)
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
@@ -43,7 +45,8 @@ def record(options: Namespace) -> None:
         run.stopping.set()
 
     try:
-        _together(run, [*(partial(_create, one) for one in sessions + large), *(one.create for one in followers)])
+        creations = [partial(_create, one) for one in [*sessions, *large, pruner.session]]
+        _together(run, [*creations, *(one.create for one in followers)])
         _together(run, (bulk.build for bulk in bulks))
         run.deadline = float("inf")
         print(LOAD_BEGINS, flush=True)
@@ -52,11 +55,12 @@ def record(options: Namespace) -> None:
         clients += [partial(_read_totals, run, worker) for worker in options.worker]
         clients += [work for follower in followers for work in follower.clients()]
         clients += [work for bulk in bulks for work in bulk.clients()]
+        clients += pruner.clients()
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
         _together(run, (partial(audit, builder, options.lull) for builder in builders))
-        _together(run, [*(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
+        _together(run, [pruner.audit, *(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
     finally:

@@ -200,6 +200,20 @@ class CommandsTest {
     }
 
     @Test
+    void rowsAreDeletedByACondition() {
+        shell.ok("table create pruned n:int tag:string");
+        shell.ok("write pruned - --format csv", "n,tag\n1,a\n2,b\n3,\n4,c\n5,d\n");
+
+        shell.fails(ExitCode.INVALID, "delete pruned --column n", "one condition");
+        shell.fails(ExitCode.INVALID, "delete pruned --to 9", "--column");
+        shell.ok("delete pruned --column n --to 2");
+        shell.ok("delete pruned --column tag b c");
+        shell.ok("delete pruned --column tag --null");
+
+        assertThat(shell.ok("scan pruned --format csv").out().lines()).containsExactly("n,tag", "5,d");
+    }
+
+    @Test
     void theFirstImportOfAPartitionedFolderKeepsItsRequestId() throws IOException {
         String command = "import daily lake/daily --request-id first-load --json";
         Files.write(

@@ -127,6 +127,17 @@ public final class Table {
         return commitFiles(requestId, body);
     }
 
+    /**
+     * Deletes the rows whose column matches when the deletion begins, all or none, and never one that is written later. The
+     * column needs no index. A repeat under the same request id gets the first instant and changes nothing.
+     */
+    public CommitOutcome deleteWhere(String requestId, String column, Match match) {
+        ObjectNode body = match.json().put("request_id", requestId).put("column", column);
+        return outcome(
+                requestId,
+                Call.post(path + "/deletes", body).asLengthy().seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+    }
+
     public Rows scan() {
         return scan(Read.latest());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Match;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
@@ -50,6 +51,7 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -483,6 +485,24 @@ class JavaWriteTest extends WithJavaCatalog {
         try (HttpClient http = HttpClient.newHttpClient()) {
             assertThat(http.send(earlier, HttpResponse.BodyHandlers.ofString()).body())
                     .contains("overtaken");
+        }
+    }
+
+    @Test
+    void aDeletionByConditionShowsToIcebergReaders() throws Exception {
+        Table table = create("pruned", Map.of());
+        table.newAppend()
+                .appendFile(file(table, 1, "old"))
+                .appendFile(StockClients.writeFile(table, List.of(new Object[] {2, "old"}, new Object[] {3, "new"})))
+                .commit();
+
+        cluster.client
+                .table("pruned")
+                .deleteWhere("r", "v", Match.equalTo("old"))
+                .instantOrThrow();
+
+        try (var rows = IcebergGenerics.read(catalog.loadTable(name("pruned"))).build()) {
+            assertThat(rows).map(row -> row.getField("id")).containsExactly(3);
         }
     }
 

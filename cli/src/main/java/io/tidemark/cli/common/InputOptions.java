@@ -43,10 +43,10 @@ public final class InputOptions {
 
     public InputFile file(Terminal terminal, String name) {
         MediaType type = (format == null ? FileFormat.ofName(name) : format).type();
-        return new InputFile(
-                terminal,
-                name,
-                type,
-                new CsvOptions(charset, emptyRows, quotedEmpty, CsvOptions.Apostrophes.of(rawText, guardedText)));
+        return new InputFile(terminal, name, type, new CsvOptions(charset, emptyRows, quotedEmpty, apostrophes()));
+    }
+
+    public CsvOptions.Apostrophes apostrophes() {
+        return CsvOptions.Apostrophes.of(rawText, guardedText);
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.text.CsvOptions.Apostrophes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class LookupCommand extends ReadingCommand {
     @Mixin
     private MatchOptions condition;
 
+    @Option(
+            names = "--guarded-text",
+            description = "In --values-from, remove one apostrophe before = + - or @. --raw-text keeps it.")
+    private boolean guardedText;
+
     @Option(names = "--count", description = "Print only how many rows match.")
     private boolean count;
 
@@ -58,7 +64,11 @@ public final class LookupCommand extends ReadingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         Index index = table.index(name);
-        Match match = condition.match(values, terminal(), index, rawText());
+        Match match = condition.match(
+                values,
+                terminal(),
+                () -> index.status().columns(),
+                Apostrophes.of(rawText() && !guardedText, guardedText));
         Read read = lookupRead();
         if (count) {
             print(index.count(match, read));

@@ -2,7 +2,6 @@ package io.tidemark.cli.read;
 
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.Tuples;
-import io.tidemark.client.Index;
 import io.tidemark.client.Match;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
@@ -10,23 +9,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say what a lookup asks for. */
-final class MatchOptions {
+public final class MatchOptions {
 
     @Option(
             names = "--values-from",
             paramLabel = "FILE",
             description = "The values, one a line, or CSV of the index's columns.")
     private @Nullable Path valuesFile;
-
-    @Option(
-            names = "--guarded-text",
-            description = "In --values-from, remove one apostrophe before = + - or @. --raw-text keeps it.")
-    private boolean guardedText;
 
     @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")
     private @Nullable String prefix;
@@ -42,16 +37,22 @@ final class MatchOptions {
 
     private @Nullable Boolean severalColumns;
 
-    Match match(List<String> values, Terminal terminal, Index index, boolean rawText) {
+    public boolean anyGiven() {
+        return valuesFile != null || prefix != null || from != null || to != null || isNull;
+    }
+
+    public Match match(
+            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, Apostrophes apostrophes) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(values, terminal, index, rawText)));
+            given.add(Match.in(allValues(values, terminal, columnNames, apostrophes)));
         }
         if (prefix != null) {
-            given.add(Match.prefix(value(prefix, index)));
+            given.add(Match.prefix(value(prefix, columnNames)));
         }
         if (from != null || to != null) {
-            given.add(Match.range(from == null ? null : value(from, index), to == null ? null : value(to, index)));
+            given.add(Match.range(
+                    from == null ? null : value(from, columnNames), to == null ? null : value(to, columnNames)));
         }
         if (isNull) {
             given.add(Match.isNull());
@@ -62,24 +63,22 @@ final class MatchOptions {
         return given.getFirst();
     }
 
-    private List<Object> allValues(List<String> values, Terminal terminal, Index index, boolean rawText) {
-        Function<String, Object> parse = text -> value(text, index);
+    private List<Object> allValues(
+            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, Apostrophes apostrophes) {
+        Function<String, Object> parse = text -> value(text, columnNames);
         List<Object> inFile = valuesFile == null
                 ? List.of()
-                : new ValuesFile(
-                                terminal.folder().resolve(valuesFile),
-                                Apostrophes.of(rawText && !guardedText, guardedText))
-                        .values(index, parse);
+                : new ValuesFile(terminal.folder().resolve(valuesFile), apostrophes).values(columnNames, parse);
         return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
     }
 
     /** Only text that looks like an array costs a request, to learn whether it is one. */
-    private Object value(String text, Index index) {
+    private Object value(String text, Supplier<List<String>> columnNames) {
         if (!text.startsWith("[")) {
             return text;
         }
         if (severalColumns == null) {
-            severalColumns = index.status().columns().size() > 1;
+            severalColumns = columnNames.get().size() > 1;
         }
         return severalColumns ? Tuples.parse(text) : text;
     }

@@ -1,6 +1,5 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.client.Index;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +38,20 @@ final class ValuesFile {
     }
 
     /** @param ofLine gives the value of a line that is no CSV */
-    List<Object> values(Index index, Function<String, Object> ofLine) {
+    List<Object> values(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
         try {
-            return read(index, ofLine);
+            return read(columnNames, ofLine);
         } catch (TidemarkException e) {
             throw e.code() == ErrorCode.INVALID ? e.code().error(path + ": " + e.getMessage(), e) : e;
         }
     }
 
-    private List<Object> read(Index index, Function<String, Object> ofLine) {
+    private List<Object> read(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
         boolean namedCsv = NAME_OF_CSV.matcher(path.toString()).matches();
         // Tidemark's own CSV, under any name, ends its header so.
         if (!lines.isEmpty() && (namedCsv || text.startsWith(lines.getFirst() + "\r\n"))) {
-            List<String> columns = index.status().columns();
+            List<String> columns = columnNames.get();
             List<String> header = namesIn(lines.getFirst());
             List<Integer> fields = columns.stream()
                     .map(column -> header.indexOf(column.strip().toLowerCase(Locale.ROOT)))

@@ -2,12 +2,18 @@ package io.tidemark.cli.write;
 
 import io.tidemark.cli.common.Tuples;
 import io.tidemark.cli.common.Words;
+import io.tidemark.cli.read.MatchOptions;
+import io.tidemark.client.Match;
+import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,26 +21,56 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "delete",
-        description = "Delete rows by their record keys, in one commit. A key that is not there is no error.",
+        description =
+                "Delete rows by their record keys or by a condition on a column, all at once. Finding none is no error.",
         footer = {
             "  tidemark delete parcels --key p-17 --key p-18",
             "  tidemark delete events --key '[\"p-17\", 3]'",
-            "  tidemark delete parcels keys.csv"
+            "  tidemark delete parcels keys.csv",
+            "  tidemark delete events --column event_time --to 2027-01-01T00:00:00Z",
+            "  tidemark delete events --column status lost returned"
         })
 public final class DeleteCommand extends UploadingCommand {
     @Parameters(
             index = "1..*",
             paramLabel = "FILE",
-            description = "A file of the key columns, or - for standard input.")
+            description = "A file of the key columns, or - for standard input. With --column, a value.")
     private List<String> files = new ArrayList<>();
 
     @Option(names = "--key", paramLabel = "VALUE", description = "One key; a JSON array for a key of several columns.")
     private List<String> keys = new ArrayList<>();
+
+    @Option(
+            names = "--column",
+            paramLabel = "NAME",
+            description = "Delete the rows in which this column meets the condition. It needs no index.")
+    private @Nullable String column;
+
+    @Mixin
+    private MatchOptions condition;
+
+    @Override
+    protected void run(TidemarkClient client, Table table) throws IOException {
+        if (column == null ? condition.anyGiven() : !keys.isEmpty()) {
+            throw ErrorCode.INVALID.error("Give either keys, or --column with a condition");
+        }
+        if (!(column instanceof String name)) {
+            super.run(client, table);
+            return;
+        }
+        Match match = condition.match(files, terminal(), () -> List.of(name), input.apostrophes());
+        long instant =
+                commit(requestId -> table.deleteWhere(requestId, name, match)).instant();
+        report(
+                Json.object().put("instant", instant),
+                "The matching rows of " + table.name() + " are gone from instant " + instant + " on.");
+    }
 
     @Override
     List<String> upload(TableWriter writer, InputRules rules) {

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 /** A command that uploads parts and commits them together. */
 abstract class UploadingCommand extends CommittingCommand {
     @Mixin
-    private InputOptions input;
+    InputOptions input;
 
     @Option(
             names = "--direct",
@@ -51,7 +51,7 @@ abstract class UploadingCommand extends CommittingCommand {
     abstract String summary(long rows, String table);
 
     @Override
-    protected final void run(TidemarkClient client, Table table) throws IOException {
+    protected void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
         onLeftOut = (written, columns) -> client.post(
                 "/v1/tables/" + table.name() + "/input/check", Map.of("parts", written, "missing", columns));

@@ -12,6 +12,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
@@ -111,7 +112,12 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
     }
 
     static boolean mayHoldErasedRows(TableState state, DataFile replaced) {
-        return state.schema().keyed() || replaced.deadRows() > 0;
+        // Once the event has expired, nothing shows that it was no deletion.
+        Event removal = state.history().get(replaced.removedAt());
+        return state.schema().keyed()
+                || replaced.deadRows() > 0
+                || removal == null
+                || removal.kind() == Event.Kind.DELETE;
     }
 
     /** Those that still exist, oldest first. It reads one list at a time, and may give a file twice. */

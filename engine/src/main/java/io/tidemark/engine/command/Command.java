@@ -21,6 +21,7 @@ import java.util.function.LongSupplier;
     @JsonSubTypes.Type(AlterTable.class),
     @JsonSubTypes.Type(DropTable.class),
     @JsonSubTypes.Type(Compact.class),
+    @JsonSubTypes.Type(DeleteWhere.class),
     @JsonSubTypes.Type(Clean.class),
     @JsonSubTypes.Type(Repair.class),
     @JsonSubTypes.Type(Settle.class),

@@ -8,6 +8,7 @@ import io.tidemark.engine.cleanup.Checkpoints;
 import io.tidemark.engine.cleanup.Cleanup;
 import io.tidemark.engine.compaction.Compaction;
 import io.tidemark.engine.compaction.SmallFiles;
+import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
@@ -46,6 +47,7 @@ public final class TableJobs {
     private final Term term;
     private final KeyIndexing keyIndexing;
     private final Folding folding;
+    private final Deletions deletions;
     private final UnreadableFiles unreadable;
     private final Digests digests;
     private final Settling settling;
@@ -70,6 +72,7 @@ public final class TableJobs {
         RoundGaps gaps = new RoundGaps(term);
         this.settling = new Settling(term, unreadable, keyIndexing, gaps);
         this.folding = new Folding(term, unreadable);
+        this.deletions = new Deletions(term, folding);
         this.compaction = new Compaction(term, unreadable, gaps);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
@@ -91,6 +94,7 @@ public final class TableJobs {
         Lifetime lifetime = term.lifetime();
         settling.start();
         digests.start();
+        deletions.start();
         term.whenever("Merging the deletes of" + table, folding::mergeIsDue, TICK, folding::mergeNewRuns);
         lifetime.repeat(
                 "Compacting" + table,
@@ -125,6 +129,10 @@ public final class TableJobs {
 
     public boolean takesDigests() {
         return digests.pending();
+    }
+
+    Deletions deletions() {
+        return deletions;
     }
 
     Settling settling() {

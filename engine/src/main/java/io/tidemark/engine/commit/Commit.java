@@ -16,7 +16,6 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,19 +39,11 @@ public record Commit(
         boolean imports,
         @Since(CommitCopies.FEATURE_LEVEL) CommitCopies.@Nullable Awaited awaited)
         implements Command {
-    private static final int MAX_REQUEST_ID_LENGTH = 1024;
     /** Beside other commits, reading the keys of a large file may take a second. */
     private static final int MOST_LARGE_FILES = 64;
 
     public Commit {
-        if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
-            throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
-        }
-        // The log and messages hold UTF-8, in which two such ids would become one.
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
-            throw ErrorCode.INVALID.error(
-                    "Invalid request_id: it has half of a surrogate pair, so it is not Unicode text");
-        }
+        Ledger.checkRequestId(requestId);
     }
 
     public Commit(

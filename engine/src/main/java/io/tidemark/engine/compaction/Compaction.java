@@ -23,9 +23,11 @@ import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +36,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the rewrites that {@link CompactionPlan} chooses. */
 public final class Compaction {
+    private static final Duration WAIT_FOR_DELETIONS = Duration.ofSeconds(10);
+
     private final Term term;
     private final UnreadableFiles unreadable;
     private final RoundGaps gaps;
+
+    /** Counts the outputs that were given up for a deletion of their inputs' rows. */
+    private final AtomicLong abandoned = new AtomicLong();
 
     public Compaction(Term term, UnreadableFiles unreadable, RoundGaps gaps) {
         this.gaps = gaps;
@@ -48,7 +56,11 @@ public final class Compaction {
     }
 
     public void round(Effort effort) {
-        unreadable.passOverInRewrite(() -> attempt(effort, Long.MAX_VALUE));
+        long before;
+        do {
+            before = abandoned.get();
+            unreadable.passOverInRewrite(() -> attempt(effort, Long.MAX_VALUE));
+        } while (effort != Effort.BACKGROUND && abandoned.get() != before);
     }
 
     /** Joins the small files that folding has already been through, and returns false if there are none. */
@@ -70,7 +82,9 @@ public final class Compaction {
         return new CompactionPlan(
                         state, term.settings(), effort, term.scheduler().nowMillis())
                 .choose(
-                        file -> file.id() <= lastFileId && !unreadable.cannotRewrite(file),
+                        file -> file.id() <= lastFileId
+                                && !unreadable.cannotRewrite(file)
+                                && !(effort == Effort.BACKGROUND && Deletion.holds(state, file.id())),
                         file -> misread.contains(file.source()),
                         Math.max(1, term.board().slots()));
     }
@@ -112,15 +126,32 @@ public final class Compaction {
             term.record(new TableAltered(null, units, List.of()));
         }
         Part covered = job.await(withLaterIndexes(job, written, additions));
+        if (!outlastDeletions(inputs, effort)) {
+            abandoned.incrementAndGet();
+            return covered;
+        }
         return gaps.inGap(effort, () -> swap(job, inputs, covered, effort))
                 ? covered
                 : putInPlace(job, inputs, covered, additions, effort);
     }
 
+    /** Waits for the deletions that hold the files, and returns whether all are then free and still in the table. */
+    private boolean outlastDeletions(List<DataFile> inputs, Effort effort) {
+        return term.awaitCondition(
+                        effort == Effort.BACKGROUND ? WAIT_FOR_DELETIONS : Duration.ofDays(1),
+                        () -> !Deletion.holds(term.state(), inputs.getFirst().id()))
+                && !anyGone(inputs.stream().map(DataFile::id).toList());
+    }
+
+    private boolean anyGone(List<Long> inputs) {
+        TableState state = term.state();
+        return inputs.stream().anyMatch(id -> !(state.file(id) instanceof DataFile file) || file.removed());
+    }
+
     /** Its own pin keeps the tail from letting go of the commits that come while the inputs' deletes are carried over. */
     private boolean swap(Job job, List<DataFile> inputs, Part written, Effort effort) {
         List<Long> ids = inputs.stream().map(DataFile::id).toList();
-        if (!job.snapshot().schema().keyed()) {
+        if (!job.snapshot().schema().keyed() && lastDeletionIn(term.state(), ids) < job.pin()) {
             return record(
                     job,
                     effort,
@@ -137,8 +168,11 @@ public final class Compaction {
             DeleteLog log = state.tail().log();
             List<DataFile> now =
                     ids.stream().map(state::file).filter(Objects::nonNull).toList();
-            if (now.size() < ids.size() || !now.stream().allMatch(state.tail()::isLevelWithLog)) {
-                throw ErrorCode.REFUSED.error("An input of the compaction is gone, or no longer settled");
+            if (anyGone(ids)) {
+                return false;
+            }
+            if (!now.stream().allMatch(state.tail()::isLevelWithLog)) {
+                throw ErrorCode.REFUSED.error("An input of the compaction is no longer settled");
             }
             VectorRef carried = written.data() == null
                     ? null
@@ -154,17 +188,36 @@ public final class Compaction {
             return record(
                     job,
                     effort,
-                    new Compacted(job.pin(), ids, log.through(), written.data(), written.entries(), carried));
+                    new Compacted(
+                            job.pin(),
+                            ids,
+                            log.through(),
+                            written.data(),
+                            written.entries(),
+                            carried == null ? null : carried.withDeletedAt(lastDeletionIn(state, ids))));
         }
     }
 
-    /** Returns false if an index has been planned since the output got its entries. */
+    private static long lastDeletionIn(TableState state, List<Long> files) {
+        return files.stream()
+                .map(state::file)
+                .filter(Objects::nonNull)
+                .mapToLong(VectorRef::deletedAt)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns false if a new index or a deletion has come between. */
     private boolean record(Job job, Effort effort, Compacted change) {
         try {
             job.await(term.sequencer().submit(change, effort.patience()));
             return true;
         } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.REFUSED && !job.failed() && change.wouldBeDebt(term.state())) {
+            if (e.code() == ErrorCode.REFUSED
+                    && !job.failed()
+                    && (change.wouldBeDebt(term.state())
+                            || change.missesADeletion(term.state())
+                            || anyGone(change.inputs()))) {
                 return false;
             }
             throw e;

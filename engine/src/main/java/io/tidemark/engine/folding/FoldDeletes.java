@@ -31,7 +31,9 @@ public record FoldDeletes(List<Column> keyColumns, List<DataFile> files, LoggedD
         Map<Long, VectorRef> grown = new TreeMap<>();
         for (int i = 0; i < files.size(); i++) {
             DeletionVector vector = vectors.get(i);
-            if (vector.size() > files.get(i).deadRows()) {
+            // A row that a deletion has killed may turn out to have been replaced before that.
+            boolean redated = VectorRef.deletedAt(files.get(i)) > files.get(i).foldedThrough();
+            if (redated || vector.size() > files.get(i).deadRows()) {
                 grown.put(files.get(i).id(), log.refer(pack.add(vector), vector));
             }
         }

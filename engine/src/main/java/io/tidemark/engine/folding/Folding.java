@@ -18,9 +18,11 @@ import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -109,6 +112,9 @@ public final class Folding {
                 long through = merges.call(() -> inReview = term.state().instant());
                 List<Long> worthFolding = merge(through, all, effort);
                 fold(all ? worthFolding : worthFolding.stream().filter(wanted).toList(), effort);
+                if (all && !runs.isEmpty()) {
+                    fold(behindADeletion(), effort);
+                }
                 if (all && !worthFolding.isEmpty()) {
                     merge(through, true, effort);
                 }
@@ -118,6 +124,16 @@ public final class Folding {
         });
     }
 
+    /** The entries of deleted rows are erased only once their file is folded past the deletion. */
+    private List<Long> behindADeletion() {
+        TableState state = term.state();
+        return state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
+                .filter(file -> file.foldedThrough()
+                        < Math.min(VectorRef.deletedAt(file), state.tail().log().through()))
+                .map(DataFile::id)
+                .toList();
+    }
+
     /** Brings the vectors of these files as far as the log is, but for those that cannot be read. */
     public void foldNow(List<Long> fileIds) {
         reviews.run(() -> {
@@ -125,6 +141,15 @@ public final class Folding {
             fileIds.stream()
                     .filter(term.state().tail().log().behind()::containsKey)
                     .forEach(this::foldOneThatIsBehind);
+        });
+    }
+
+    /** Runs other work that writes vectors, which only one job may do at a time. */
+    public void inItsPlace(Consumer<Job> work) {
+        reviews.run(() -> {
+            try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
+                work.accept(job);
+            }
         });
     }
 

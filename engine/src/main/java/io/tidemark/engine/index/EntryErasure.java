@@ -16,6 +16,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Merge;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,7 +155,14 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
 
     /** No later vector may gain a delete up to it. A followed file's deletes go straight into its vector. */
     private long throughOf(DataFile file) {
-        return state.following() != null ? state.horizon() : Math.min(state.horizon(), file.foldedThrough());
+        Tail tail = state.tail();
+        boolean allFolded = VectorRef.deletedAt(file) > file.foldedThrough()
+                && !tail.log().hasDeletesAfter(file.foldedThrough())
+                && tail.between(tail.log().settledThrough(file), state.horizon())
+                        .isEmpty();
+        return state.following() != null || allFolded
+                ? state.horizon()
+                : Math.min(state.horizon(), file.foldedThrough());
     }
 
     private static List<List<DataFile>> groupsOf(Term term, List<DataFile> files) {

@@ -70,6 +70,11 @@ public final class Job implements AutoCloseable {
         return new Job(term, mergeId, term.state(), Term.PATIENCE);
     }
 
+    /** Takes over a pin that is in the state already, and ends it when it closes. */
+    public static Job under(Term term, long pin) {
+        return new Job(term, pin, term.state(), Duration.ZERO);
+    }
+
     public long pin() {
         return pin;
     }

@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /** A condition as sorted, disjoint ranges of encoded keys. */
-record KeyRanges(List<KeyRange> ranges) {
-    static KeyRanges of(Condition condition, String indexName, IndexSpec index) {
+public record KeyRanges(List<KeyRange> ranges) {
+    public static KeyRanges of(Condition condition, String indexName, IndexSpec index) {
         KeyEncoder encoder = index.terms().encoder();
         boolean equality = condition instanceof Condition.In
                 || (condition instanceof Condition.Encoded encoded && new KeyRanges(encoded.ranges()).allExact());
@@ -41,7 +41,7 @@ record KeyRanges(List<KeyRange> ranges) {
     }
 
     /** Whether each range is one key, its {@code from}. */
-    boolean allExact() {
+    public boolean allExact() {
         return ranges.stream()
                 .allMatch(range ->
                         Arrays.equals(range.to(), KeyRange.exactly(range.from()).to()));
@@ -51,7 +51,7 @@ record KeyRanges(List<KeyRange> ranges) {
         return ranges.size() == 1 && allExact();
     }
 
-    boolean contains(byte[] bytes, int start, int end) {
+    public boolean contains(byte[] bytes, int start, int end) {
         int low = 0;
         int high = ranges.size();
         while (low < high) {

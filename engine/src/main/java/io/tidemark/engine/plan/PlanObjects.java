@@ -5,6 +5,7 @@ import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +63,8 @@ public final class PlanObjects {
         long id = Long.parseLong(copy.group(1));
         return state.file(id) instanceof DataFile file
                 ? !identityOf(file).equals(copy.group(2))
-                        || (file.foldedThrough() <= state.horizon() && file.deadRows() > Long.parseLong(copy.group(3)))
+                        || (Math.max(file.foldedThrough(), VectorRef.deletedAt(file)) <= state.horizon()
+                                && file.deadRows() > Long.parseLong(copy.group(3)))
                 : id < state.files().nextId();
     }
 

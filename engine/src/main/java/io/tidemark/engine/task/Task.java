@@ -12,6 +12,8 @@ import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.commit.ReadFooters;
 import io.tidemark.engine.compaction.CarryDeletes;
 import io.tidemark.engine.compaction.CompactFiles;
+import io.tidemark.engine.deletion.FindMatches;
+import io.tidemark.engine.deletion.KillMatches;
 import io.tidemark.engine.folding.FoldDeletes;
 import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.ProbeDeletedKeys;
@@ -48,6 +50,8 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(SettleRange.class),
     @JsonSubTypes.Type(MergeDeletes.class),
     @JsonSubTypes.Type(FoldDeletes.class),
+    @JsonSubTypes.Type(FindMatches.class),
+    @JsonSubTypes.Type(KillMatches.class),
     @JsonSubTypes.Type(CarryDeletes.class),
     @JsonSubTypes.Type(CompactFiles.class),
     @JsonSubTypes.Type(ExamineFiles.class),

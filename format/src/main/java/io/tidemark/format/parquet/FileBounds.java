@@ -53,6 +53,19 @@ final class FileBounds {
         return bounds;
     }
 
+    static boolean countNoNulls(FileMetaData metadata, Projection projection) {
+        return !projection.sources().isEmpty()
+                && projection.sources().stream()
+                        .flatMap(source -> metadata.getRow_groups().stream()
+                                .filter(group -> group.getNum_rows() > 0)
+                                .map(group -> group.getColumns()
+                                        .get(source.leaf().index())
+                                        .getMeta_data()))
+                        .allMatch(chunk -> chunk.isSetStatistics()
+                                && chunk.getStatistics().isSetNull_count()
+                                && chunk.getStatistics().getNull_count() == 0);
+    }
+
     /** Whether any chunk of UUIDs has bounds. They give no range. */
     static boolean anyOfUuids(FileMetaData metadata, Projection projection) {
         return projection.sources().stream()

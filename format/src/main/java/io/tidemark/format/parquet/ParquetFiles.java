@@ -193,6 +193,11 @@ public final class ParquetFiles {
         return fromFooter(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
     }
 
+    /** False unless the footer says so. */
+    public boolean hasNoNulls(ParquetSource source, Column column) {
+        return fromFooter(source, List.of(column), FileBounds::countNoNulls);
+    }
+
     public boolean hasUuidBounds(ParquetSource source, List<Column> columns) {
         return fromFooter(source, columns, FileBounds::anyOfUuids);
     }

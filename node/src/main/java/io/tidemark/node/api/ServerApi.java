@@ -31,6 +31,7 @@ public record ServerApi(
                         new TableRoutes(context, server, imports).routes(),
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
                                 .routes(),
+                        new DeleteRoutes(server).routes(),
                         new InputRoutes(server).routes(),
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
                         new UpkeepRoutes(context, server).routes(),

@@ -266,6 +266,43 @@ paths:
                     type: boolean
                     description: True if this first import was too large to be checked for duplicate record keys
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/deletes:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: deleteWhere
+      summary: Delete the rows whose column meets a condition, atomically
+      description: Give exactly one of equals, in, prefix, from/to and is_null. A row that is written meanwhile stays.
+        After a 503 or no reply the outcome is unknown. Repeat the request with the same request_id.
+      parameters: [{$ref: "#/components/parameters/seen"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [request_id, column]
+              properties:
+                request_id: {type: string}
+                column: {type: string}
+                equals: {}
+                in: {type: array, items: {}}
+                prefix: {}
+                from: {description: Inclusive}
+                to: {description: Exclusive}
+                is_null: {type: boolean, const: true}
+      responses:
+        "200":
+          description: The instant from which the rows are gone
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [instant]
+                properties:
+                  instant: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/spec:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

@@ -30,6 +30,7 @@ import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.FilesCovered;
 import io.tidemark.timeline.change.IndexReadied;
 import io.tidemark.timeline.change.MergeAdvanced;
+import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
@@ -69,6 +70,10 @@ final class Auditor implements TableSource {
         state = after;
         switch (change) {
             case Committed _ -> audit(after.instant());
+            case RowsDeleted _ -> {
+                audit(after.instant() - 1);
+                audit(after.instant());
+            }
             case SnapshotsFollowed followed ->
                 after.snapshots().descendingKeySet().stream()
                         .limit(followed.steps().size())

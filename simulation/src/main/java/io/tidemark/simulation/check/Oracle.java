@@ -21,9 +21,11 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,6 +56,7 @@ public final class Oracle implements StoreWatcher {
     private final List<TableState> states = new ArrayList<>(List.of(TableState.UNBORN));
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
+    private final Map<String, Question> deletions = new HashMap<>();
     private final Set<String> refused = new HashSet<>();
     private final Set<UploadName> committedUploads = new HashSet<>();
     private final Set<Long> mayFail = new HashSet<>();
@@ -118,6 +121,18 @@ public final class Oracle implements StoreWatcher {
 
     public void expect(Write write) {
         writes.put(write.requestId(), write);
+    }
+
+    public void expectDeletion(String requestId, Question condition) {
+        deletions.put(requestId, condition);
+    }
+
+    public void judgeDeleted(String requestId, long instant) {
+        Violation.unless(
+                model.instantOf(requestId).equals(OptionalLong.of(instant)),
+                () -> "Deletion " + requestId + " was acknowledged at " + instant + ", but the log has "
+                        + model.instantOf(requestId));
+        acknowledge(instant);
     }
 
     public void allowToFail(long index) {
@@ -319,6 +334,12 @@ public final class Oracle implements StoreWatcher {
             Violation.unless(!refused.contains(id), () -> "Request " + id + " was refused, and then committed");
             model.commit(after.instant(), Objects.requireNonNull(writes.get(id)));
             committedUploads.addAll(commit.claim().uploads());
+        } else if (change instanceof RowsDeleted deleted) {
+            Pin pin = Objects.requireNonNull(before.pins().get(deleted.pin()));
+            String id = Objects.requireNonNull(pin.deletion()).requestId();
+            model.delete(after.instant(), id, pin.id(), Objects.requireNonNull(deletions.get(id))::matches);
+            world.reachIf(before.leader().epoch() > pin.id(), RarePath.DELETION_RESUMED);
+            world.reachIf(after.files().live().files() < before.files().live().files(), RarePath.FILE_DELETED_WHOLE);
         } else if (change instanceof IndexFailed failed) {
             Violation.unless(
                     mayFail.contains(failed.index()) || namesHiddenFile(failed.reason()),

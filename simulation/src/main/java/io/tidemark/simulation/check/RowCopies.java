@@ -5,6 +5,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +51,8 @@ final class RowCopies {
         }
         String[] parts = location.substring(start.length()).split("-", -1);
         return state.file(Long.parseLong(parts[0])) instanceof DataFile file
-                && (file.deadRows() <= Integer.parseInt(parts[2]) || file.foldedThrough() > state.horizon());
+                && (file.deadRows() <= Integer.parseInt(parts[2])
+                        || Math.max(file.foldedThrough(), VectorRef.deletedAt(file)) > state.horizon());
     }
 
     private static String startOfNames(TableState state) {

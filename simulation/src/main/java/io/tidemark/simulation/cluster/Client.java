@@ -9,6 +9,7 @@ import io.tidemark.engine.command.AbortIndex;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -162,6 +163,14 @@ public final class Client {
     }
 
     /** Returns the index's id. */
+    /** @param condition its index is the name of a column */
+    public long deleteWhere(String requestId, Question condition) {
+        oracle.expectDeletion(requestId, condition);
+        long instant = execute(DeleteWhere.of(table(), requestId, condition.index(), _ -> condition.condition()));
+        oracle.judgeDeleted(requestId, instant);
+        return instant;
+    }
+
     public long plan(String name, List<String> columns, @Nullable Layout layout, long rowsPerSecond) {
         return execute(new CreateIndex(new IndexPlanned(process.uniqueName(), name, columns, layout, rowsPerSecond)));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param positions of those in a whole row
  */
 public record Manner(List<String> names, List<Integer> positions, boolean inIndexOrder, boolean descending) {
-    static final Manner PLAIN = new Manner(List.of(), List.of(), false, false);
+    public static final Manner PLAIN = new Manner(List.of(), List.of(), false, false);
 
     static Manner random(Dice dice, Schema schema, IndexSpec index) {
         List<Column> columns = index.included() instanceof Included included && dice.chance(0.7)

@@ -4,6 +4,7 @@ import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -25,9 +26,13 @@ public record Question(String index, List<Integer> positions, Condition conditio
         return columns.stream().map(schema.columns()::indexOf).toList();
     }
 
-    /** Asks for values that rows have or once had. */
     public static Question random(Dice dice, TableModel model, Schema schema, Index index) {
-        List<Integer> positions = positionsOf(schema, index.spec().columns());
+        return random(dice, model, schema, index.name(), index.spec());
+    }
+
+    /** Asks for values that rows have or once had. */
+    public static Question random(Dice dice, TableModel model, Schema schema, String name, IndexSpec spec) {
+        List<Integer> positions = positionsOf(schema, spec.columns());
         List<@Nullable Object[]> values = new ArrayList<>();
         for (int tries = dice.among(1, 2, 4, 30);
                 tries > 0 && !model.everWritten().isEmpty();
@@ -38,7 +43,7 @@ public record Question(String index, List<Integer> positions, Condition conditio
             }
         }
         Condition condition = new Condition.In(values);
-        if (index.spec().layout() == Layout.SORTED && !values.isEmpty() && dice.chance(0.6)) {
+        if (spec.layout() == Layout.SORTED && !values.isEmpty() && dice.chance(0.6)) {
             Object first = values.getFirst()[0];
             if (first instanceof String text && dice.nextBoolean()) {
                 int length = dice.between(0, text.codePointCount(0, text.length()));
@@ -51,12 +56,12 @@ public record Question(String index, List<Integer> positions, Condition conditio
                                 dice.nextBoolean() ? null : values.getLast());
             }
         }
-        if (index.spec().layout() == Layout.SORTED && positions.size() > 1 && dice.chance(0.3)) {
+        if (spec.layout() == Layout.SORTED && positions.size() > 1 && dice.chance(0.3)) {
             condition = new Condition.In(values.stream()
                     .map(value -> Arrays.copyOf(value, dice.between(1, 2)))
                     .toList());
         }
-        return new Question(index.name(), positions, condition, Manner.random(dice, schema, index.spec()));
+        return new Question(name, positions, condition, Manner.random(dice, schema, spec));
     }
 
     public Answer ask(TableReader reader, ReadOptions options) {

@@ -2,12 +2,15 @@ package io.tidemark.simulation.model;
 
 import io.tidemark.simulation.world.Violation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -57,6 +60,18 @@ public final class TableModel {
         rowsByInstant.put(instant, rows);
     }
 
+    /** Only the very rows that matched at the earlier instant go, and no later version of them. */
+    public void delete(long instant, String requestId, long matchedAt, Predicate<List<@Nullable Object>> condition) {
+        Violation.unless(
+                instantByRequest.putIfAbsent(requestId, instant) == null,
+                () -> "Deletion " + requestId + " ran a second time, at " + instant);
+        Set<List<@Nullable Object>> matched = Collections.newSetFromMap(new IdentityHashMap<>());
+        rowsAt(matchedAt).stream().filter(condition).forEach(matched::add);
+        rowsByInstant.put(
+                instant,
+                rowsAt(instant).stream().filter(row -> !matched.contains(row)).toList());
+    }
+
     /** For a followed table: the instant stands for this snapshot of its source. */
     public void mirror(long instant, long snapshotId, List<List<@Nullable Object>> rows) {
         rowsByInstant.put(instant, rows);
@@ -102,7 +117,11 @@ public final class TableModel {
     }
 
     public OptionalLong instantOf(Write write) {
-        Long instant = instantByRequest.get(write.requestId());
+        return instantOf(write.requestId());
+    }
+
+    public OptionalLong instantOf(String requestId) {
+        Long instant = instantByRequest.get(requestId);
         return instant == null ? OptionalLong.empty() : OptionalLong.of(instant);
     }
 

@@ -93,7 +93,8 @@ final class Mutations {
                             "compaction-inputs",
                             "Compaction commits only if its inputs are still in the table",
                             "Let rounds overlap; don't check",
-                            new Edit("Compacted", "input != null && !input.removed()", "input != null"))
+                            new Edit("Compacted", "input != null && !input.removed()", "input != null"),
+                            new Edit("Compaction", "|| file.removed()", ""))
                     .after(OVERLAPPING_ROUNDS));
 
     private static final List<Mutation> INDEXES = List.of(
@@ -282,6 +283,7 @@ final class Mutations {
                     TIMELINE,
                     TABLES,
                     SettlingMutations.ALL,
+                    DeletionMutations.ALL,
                     INDEXES,
                     CLEANUP,
                     NEIGHBOURS,

@@ -160,6 +160,10 @@ public final class RandomRun {
                     Duration.ofMillis(dice.among(500L, 1200L) * writers),
                     new Writer(client, dice, rows, dice.among(0.0, 0.3, 1.0))::step);
         }
+        for (int i = dice.among(0, 0, 0, 1, 2); i > 0; i--) {
+            Client client = user("deleter-" + i);
+            repeat(client, Duration.ofSeconds(3), new Deleter(client, dice)::step);
+        }
         if (dice.chance(0.15)) {
             startStragglers();
         }

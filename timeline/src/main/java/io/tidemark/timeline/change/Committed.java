@@ -95,9 +95,8 @@ public record Committed(
         if (first.isPresent()) {
             return new Verdict.AlreadyDone(first.getAsLong());
         }
-        if (!claim.files().isEmpty()
-                && state.ledger().runs().stream().anyMatch(run -> run.before() > filesJudgedAt + 1)) {
-            throw ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.");
+        if (!claim.files().isEmpty()) {
+            state.ledger().requireNoneArchivedSince(filesJudgedAt);
         }
         if (firstImport && !neverWritten(state)) {
             throw ErrorCode.UNAVAILABLE.error("Another commit came before this first import. Repeat the request.");

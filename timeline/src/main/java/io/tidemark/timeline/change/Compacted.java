@@ -3,6 +3,7 @@ package io.tidemark.timeline.change;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -32,8 +33,17 @@ public record Compacted(
             DataFile input = state.file(id);
             Checks.require(input != null && !input.removed(), "An input of the compaction is no longer in the table");
         }
+        Checks.require(!missesADeletion(state), "The output lacks a deletion of its inputs' rows");
         Checks.require(!wouldBeDebt(state), "The output lacks the entries of a new index");
         return Verdict.RECORD;
+    }
+
+    /** The output has left out the rows of deletions before its pin, and its vector says which later ones it has. */
+    public boolean missesADeletion(TableState state) {
+        long known = Math.max(pin, vector == null ? 0 : vector.deletedAt());
+        return inputs.stream()
+                .anyMatch(id -> Deletion.holds(state, id)
+                        || (state.file(id) instanceof DataFile input && VectorRef.deletedAt(input) > known));
     }
 
     public boolean wouldBeDebt(TableState state) {

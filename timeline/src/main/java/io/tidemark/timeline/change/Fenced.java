@@ -35,7 +35,7 @@ public record Fenced(
         }
         draft.leader = draft.leader.succeededBy(url, draft.instant, draft.timeMillis);
         draft.pins = draft.pins.minusAll(draft.pins.values().stream()
-                .filter(pin -> pin.kind() != Pin.Kind.LEASED)
+                .filter(pin -> pin.kind() != Pin.Kind.LEASED && pin.deletion() == null)
                 .map(Pin::id)
                 .toList());
         if (skips) {

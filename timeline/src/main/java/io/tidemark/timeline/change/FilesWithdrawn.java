@@ -1,8 +1,10 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -35,6 +37,9 @@ public record FilesWithdrawn(List<Long> files, Map<Long, ParquetSource> successo
     @Override
     public Verdict decide(TableState state) {
         for (long id : successors.keySet()) {
+            if (Deletion.holds(state, id)) {
+                throw ErrorCode.UNAVAILABLE.error("A deletion is searching the file. Repeat the request.");
+            }
             Checks.require(
                     !(state.file(id) instanceof DataFile file) || canSucceed(state, file),
                     "A row of the file was deleted meanwhile");

@@ -30,9 +30,7 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
         vectors.forEach((id, vector) -> {
             DataFile file = draft.files.find(id);
             if (file != null) {
-                VectorRef old = file.vector();
-                draft.files = draft.files.replace(file.withVector(
-                        old == null ? vector.sinceAtLatest(draft.timeMillis) : vector.since(old.sinceMillis())));
+                draft.files = draft.files.replace(file.withVector(vector.succeeding(file.vector(), draft.timeMillis)));
             }
         });
         if (files.isEmpty()) {

@@ -39,6 +39,8 @@ public record Event(
         DROP_INDEX,
         FENCE,
         @Since(4)
-        RESTORE
+        RESTORE,
+        @Since(Deletion.FEATURE_LEVEL)
+        DELETE
     }
 }

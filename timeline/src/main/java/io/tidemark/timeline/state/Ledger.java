@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.UploadName;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,8 @@ public record Ledger(
         TreePMap<Long, Long> marks,
         Writers writers,
         @Since(ReceiptRun.FEATURE_LEVEL) @Nullable List<ReceiptRun> archive) {
+    private static final int MAX_REQUEST_ID_LENGTH = 1024;
+
     static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty(), Writers.NONE);
 
     public Ledger {
@@ -43,6 +46,17 @@ public record Ledger(
     public record Claim(String requestId, List<UploadName> uploads, List<String> files) {
         public Claim {
             files = HashedNames.of(files);
+        }
+    }
+
+    public static void checkRequestId(String requestId) {
+        if (requestId.isEmpty() || requestId.length() > MAX_REQUEST_ID_LENGTH) {
+            throw ErrorCode.INVALID.error("Invalid request_id: give 1 to " + MAX_REQUEST_ID_LENGTH + " characters");
+        }
+        // The log and messages hold UTF-8, in which two such ids would become one.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(requestId)) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid request_id: it has half of a surrogate pair, so it is not Unicode text");
         }
     }
 
@@ -123,6 +137,13 @@ public record Ledger(
 
     public List<ReceiptRun> runs() {
         return Objects.requireNonNullElse(archive, List.of());
+    }
+
+    /** For a request that asked the archive as it was at that instant. */
+    public void requireNoneArchivedSince(long judgedAt) {
+        if (runs().stream().anyMatch(run -> run.before() > judgedAt + 1)) {
+            throw ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.");
+        }
     }
 
     /** The receipts of files whose instants no longer matter, since their requests are forgotten. */

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.state;
 
 import io.tidemark.core.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right of one job to write objects and commit them. Cleanup spares what is written under a pin, and waits for the
@@ -10,7 +11,21 @@ import io.tidemark.core.Since;
  * @param fileIds the job's snapshot holds the file ids below this
  * @param settledThrough the tail's settled instant in that snapshot
  */
-public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
+public record Pin(
+        long id,
+        Kind kind,
+        long fileIds,
+        long settledThrough,
+        @Since(Deletion.FEATURE_LEVEL) @Nullable Deletion deletion) {
+
+    public Pin(long id, Kind kind, long fileIds, long settledThrough) {
+        this(id, kind, fileIds, settledThrough, null);
+    }
+
+    public Pin with(Deletion progress) {
+        return new Pin(id, kind, fileIds, settledThrough, progress);
+    }
+
     public enum Kind {
         /** Writes vectors, which only one job may do at a time. */
         SETTLE,
@@ -29,6 +44,9 @@ public record Pin(long id, Kind kind, long fileIds, long settledThrough) {
         PACK,
         /** Of a read that any server may run, so it outlasts a takeover. */
         @Since(2)
-        LEASED
+        LEASED,
+        /** Has a {@link Deletion}, with which the next sequencer goes on. */
+        @Since(Deletion.FEATURE_LEVEL)
+        DELETE
     }
 }

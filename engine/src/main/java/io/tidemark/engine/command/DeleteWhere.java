@@ -1,0 +1,60 @@
+package io.tidemark.engine.command;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.RowCondition;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** Deletes the rows that meet a condition when it begins. Its reply is the instant from which they are gone. */
+@Since(Deletion.FEATURE_LEVEL)
+public record DeleteWhere(Deletion deletion) implements Command {
+
+    /** @param condition is given the column, whose type its values must have */
+    public static DeleteWhere of(
+            TableState table, String requestId, String column, Function<List<Column>, Condition> condition) {
+        Following.refuseWrite(table);
+        Ledger.checkRequestId(requestId);
+        IndexTerms terms = IndexTerms.parse(table.schema(), List.of(column), "delete by");
+        Condition asked = condition.apply(terms.values());
+        if (asked instanceof Condition.Range range && range.from() == null && range.to() == null) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid condition: a range with no end would delete every row that has a value");
+        }
+        Function<IndexSpec, RowCondition> on =
+                keys -> RowCondition.of(keys, KeyRanges.of(asked, column, keys).ranges());
+        RowCondition exact = on.apply(new IndexSpec(0, Layout.SORTED, terms, null));
+        RowCondition probe = table.indexes().values().stream()
+                .filter(Index::ready)
+                .map(Index::spec)
+                .filter(index -> index.layout() == Layout.SORTED
+                        ? index.terms().texts().getFirst().equals(terms.texts().getFirst())
+                        : index.terms().equals(terms) && asked instanceof Condition.In)
+                .findFirst()
+                .map(on)
+                .orElse(null);
+        return new DeleteWhere(new Deletion(requestId, exact, probe, 0, List.of()));
+    }
+
+    @Override
+    public long run(Leadership leader) {
+        return leader.jobs().deletions().delete(deletion);
+    }
+
+    @Override
+    public Duration timeout() {
+        return Duration.ofHours(12);
+    }
+}

@@ -1,0 +1,95 @@
+package io.tidemark.engine.deletion;
+
+import io.tidemark.core.Since;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.schema.Values;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.RowCondition;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the rows of some files that meet a condition, dead or alive.
+ *
+ * @param enclosed the ids of those whose bounds show that every value but null meets it
+ */
+@Since(Deletion.FEATURE_LEVEL)
+public record FindMatches(RowCondition condition, List<DataFile> files, List<Long> enclosed, Output output)
+        implements WritingTask<Deletion.Found> {
+
+    private static final int PARALLEL_FILES = 8;
+
+    @Override
+    public Deletion.Found run(NodeContext node) {
+        KeyRanges ranges = new KeyRanges(condition.keyRanges());
+        Iterator<RoaringBitmap> matches = node.scheduler()
+                .map(files, PARALLEL_FILES, file -> matchesIn(node, file, ranges))
+                .iterator();
+        VectorPack pack = new VectorPack(output.names(node, "vectors").get());
+        Deletion.Found found = new Deletion.Found(new ArrayList<>(), new TreeMap<>());
+        for (DataFile file : files) {
+            RoaringBitmap rows = matches.next();
+            if (rows.getCardinality() == file.rows()) {
+                found.whole().add(file.id());
+            } else if (!rows.isEmpty()) {
+                found.rows().put(file.id(), pack.add(DeletionVector.of(rows, 1)));
+            }
+        }
+        if (!found.rows().isEmpty()) {
+            pack.write(node.store());
+        }
+        return found;
+    }
+
+    /** Whether all the file's rows match or none does, if its path gives their value. */
+    static Optional<Boolean> byPath(DataFile file, IndexTerms terms, KeyRanges ranges) {
+        return terms.leadingColumns().stream()
+                .findFirst()
+                .flatMap(column -> Optional.ofNullable(
+                                file.source().binding().constants().get(column.id()))
+                        .map(text -> terms.encoder().encode(new Object[] {Values.parse(column.type(), text)}))
+                        .map(key -> ranges.contains(key, 0, key.length)));
+    }
+
+    private RoaringBitmap matchesIn(NodeContext node, DataFile file, KeyRanges ranges) {
+        node.scheduler().giveWay();
+        IndexTerms terms = condition.keys().terms();
+        if (byPath(file, terms, ranges).orElse(false)
+                || (enclosed.contains(file.id())
+                        && node.parquet()
+                                .hasNoNulls(
+                                        file.source(), terms.leadingColumns().getFirst()))) {
+            return RoaringBitmap.bitmapOfRange(0, file.rows());
+        }
+        RoaringBitmap rows = new RoaringBitmap();
+        condition.keys().entries(node.parquet().open(file.source())).forEach((position, bytes, start, end) -> {
+            if (ranges.contains(bytes, start, end)) {
+                rows.add(position);
+            }
+        });
+        return rows;
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Deletion.Found found) {
+        return found.rows().values().stream();
+    }
+
+    @Override
+    public Class<Deletion.Found> resultType() {
+        return Deletion.Found.class;
+    }
+}

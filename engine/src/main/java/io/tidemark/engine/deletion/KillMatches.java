@@ -1,0 +1,61 @@
+package io.tidemark.engine.deletion;
+
+import io.tidemark.core.Since;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.format.vector.VectorPack;
+import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Writes the vectors that grow when a deletion's matches die at an instant.
+ *
+ * @param matches of each file, in the same order
+ */
+@Since(Deletion.FEATURE_LEVEL)
+public record KillMatches(List<DataFile> files, List<Slice> matches, long instant, Output output)
+        implements WritingTask<KillMatches.Grown> {
+
+    record Grown(Map<Long, VectorRef> byFile) {}
+
+    @Override
+    public Grown run(NodeContext node) {
+        Readers readers = Readers.of(node);
+        Iterator<DeletionVector> stored = readers.vectorsOf(files).iterator();
+        Iterator<DeletionVector> found =
+                readers.vectors().readAll(matches, node.scheduler()).iterator();
+        VectorPack pack = new VectorPack(output.names(node, "vectors").get());
+        Map<Long, VectorRef> grown = new TreeMap<>();
+        for (DataFile file : files) {
+            DeletionVector vector =
+                    stored.next().union(DeletionVector.of(found.next().deadAt(Long.MAX_VALUE), instant));
+            if (vector.size() > file.deadRows()) {
+                grown.put(file.id(), new VectorRef(pack.add(vector), vector.size()));
+            }
+        }
+        if (!grown.isEmpty()) {
+            pack.write(node.store());
+        }
+        return new Grown(grown);
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Grown grown) {
+        return grown.byFile().values().stream().map(VectorRef::slice);
+    }
+
+    @Override
+    public Class<Grown> resultType() {
+        return Grown.class;
+    }
+}

@@ -1,0 +1,2 @@
+/** Deletes the rows that meet a condition. */
+package io.tidemark.engine.deletion;

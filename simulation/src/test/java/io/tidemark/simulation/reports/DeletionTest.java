@@ -1,0 +1,133 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Manner;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.change.DeletionAdvanced;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeletionTest {
+
+    private static final Schema KEYLESS = Story.schema(List.of(), "id int", "tag string");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowThatIsWrittenAgainMeanwhileStays(boolean keyed) {
+        Story.tell(keyed ? Story.TAGGED : KEYLESS, story -> {
+            story.write(row(1, "old"), row(2, "old"), row(3, "new"));
+            Hold search = story.hold(Story.workerStores(".vectors"));
+            CompletableFuture<Long> deletion = story.meanwhile(other -> other.deleteWhere("d", tagIs("old")));
+            story.reach(search);
+            story.write(row(1, "old"));
+            search.release();
+
+            long instant = story.outcomeOf(deletion);
+
+            assertThat(ids(story)).containsExactlyInAnyOrder(1, 3);
+            assertThat(story.client.deleteWhere("d", tagIs("old"))).isEqualTo(instant);
+            assertThat(ids(story)).containsExactlyInAnyOrder(1, 3);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompactionThatBeganEarlierBringsNoRowBack(boolean keyed) {
+        Story.tell(keyed ? Story.TAGGED : KEYLESS, story -> {
+            story.write(row(1, "old"), row(2, "new"));
+            story.write(row(3, "old"), row(4, "new"));
+            Hold rewrite = story.hold(Story.workerStores(".parquet"));
+            CompletableFuture<Long> compaction = story.meanwhile(other -> other.execute(new Compact(false)));
+            story.reach(rewrite);
+            story.client.deleteWhere("d", tagIs("old"));
+            rewrite.release();
+            story.outcomeOf(compaction);
+
+            assertThat(story.state().files().live().files()).isOne();
+            assertThat(ids(story)).containsExactlyInAnyOrder(2, 4);
+        });
+    }
+
+    @Test
+    void anIndexSparesTheFilesThatHaveNoMatch() {
+        Story.tell(KEYLESS, story -> {
+            String spared = story.fileOf(story.write(row(1, "a"), row(2, "z")));
+            story.write(row(3, "a"), row(4, "m"));
+            story.build(Layout.SORTED, "tag", "id");
+            forbid(story, spared);
+
+            story.client.deleteWhere("d", tagIs("m"));
+
+            story.cluster.faults().heal();
+            assertThat(ids(story)).containsExactlyInAnyOrder(1, 2, 3);
+        });
+    }
+
+    @Test
+    void theNextSequencerGoesOnWhereTheSearchHadGotTo() {
+        Settings settings =
+                Settings.DEFAULT.with(Map.of("task_rows", "2", "upkeep_millis", "86400000", "bounds_files", "1"));
+        Story.tell(1, KEYLESS, Retention.DEFAULT, settings, story -> {
+            List<String> files = IntStream.range(0, 20)
+                    .mapToObj(id -> story.fileOf(story.write(row(id, "old"), row(id, "new"))))
+                    .toList();
+            Machine sequencer = story.cluster.sequencer();
+            story.cluster.oracle().watch((change, _) -> {
+                if (change instanceof DeletionAdvanced) {
+                    sequencer.crash();
+                    forbid(story, files.getFirst());
+                }
+            });
+            story.meanwhile(
+                    other -> Client.succeeds(() -> other.through(sequencer).deleteWhere("d", tagIs("old"))));
+
+            story.await(
+                    "the deletion",
+                    () -> story.cluster.oracle().model().instantOf("d").isPresent());
+
+            story.cluster.faults().heal();
+            assertThat(story.cluster.oracle().model().rowsAt(story.state().instant()))
+                    .hasSize(20);
+        });
+    }
+
+    private static void forbid(Story story, String file) {
+        story.cluster
+                .faults()
+                .refuse(
+                        call -> call.subject().equals(file),
+                        call -> {
+                            throw new Violation("Needless: " + call);
+                        },
+                        Duration.ofDays(1));
+    }
+
+    private static Question tagIs(String tag) {
+        return new Question("tag", List.of(1), Condition.equalTo(tag), Manner.PLAIN);
+    }
+
+    private static List<Object> ids(Story story) {
+        return story.client.read(null, ReadOptions.LATEST, Duration.ZERO).rows().stream()
+                .map(List::getFirst)
+                .toList();
+    }
+}

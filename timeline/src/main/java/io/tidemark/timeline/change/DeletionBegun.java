@@ -1,0 +1,42 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.Since;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.TableState;
+import java.util.OptionalLong;
+
+/** Begins a deletion of the rows that match at this record's instant. */
+@Since(Deletion.FEATURE_LEVEL)
+public record DeletionBegun(Deletion deletion, long receiptsJudgedAt) implements Change {
+
+    /** A repeat gets the instant at which the deletion ended, or else that of its pin. */
+    @Override
+    public Verdict decide(TableState state) {
+        Following.refuseWrite(state);
+        OptionalLong first = state.ledger().judge(deletion.claim());
+        if (first.isPresent()) {
+            return new Verdict.AlreadyDone(first.getAsLong());
+        }
+        state.ledger().requireNoneArchivedSince(receiptsJudgedAt);
+        return state.pins().values().stream()
+                .filter(pin -> pin.deletion() instanceof Deletion begun
+                        && begun.requestId().equals(deletion.requestId()))
+                .<Verdict>map(pin -> new Verdict.AlreadyDone(pin.id()))
+                .findFirst()
+                .orElse(Verdict.RECORD);
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        draft.pins = draft.pins.plus(
+                draft.instant,
+                new Pin(
+                        draft.instant,
+                        Pin.Kind.DELETE,
+                        draft.files.nextId(),
+                        draft.tail.log().through(),
+                        deletion));
+    }
+}

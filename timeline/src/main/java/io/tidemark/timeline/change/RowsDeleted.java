@@ -1,0 +1,75 @@
+package io.tidemark.timeline.change;
+
+import io.tidemark.core.Since;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Ends a deletion: all its rows die at once. Vectors hold the instant, so if there are any, the timeline skips ahead to the
+ * one that they were written with.
+ *
+ * @param vectorPin the right to write vectors
+ * @param vectors by file id, those that grew
+ */
+@Since(Deletion.FEATURE_LEVEL)
+public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, VectorRef> vectors) implements Change {
+
+    private static final int MOST_VECTORS_OF_A_SMALL_RECORD = 1000;
+
+    /** Iceberg's incremental readers would pass over the operation "delete" in silence. */
+    private static final SnapshotTerms TERMS = new SnapshotTerms(
+            0, new TreeMap<>(Map.of("operation", "overwrite", "added-data-files", "0", "added-records", "0")), null);
+
+    @Override
+    public boolean large() {
+        return vectors.size() > MOST_VECTORS_OF_A_SMALL_RECORD;
+    }
+
+    @Override
+    public Verdict decide(TableState state) {
+        Checks.pin(state, pin);
+        if (!vectors.isEmpty()) {
+            Checks.pin(state, vectorPin);
+            Checks.require(state.instant() < stamp, "The deletion's instant has passed");
+        }
+        return Verdict.RECORD;
+    }
+
+    @Override
+    public void apply(Draft draft) {
+        Deletion deletion = Objects.requireNonNull(Checks.pin(draft.before, pin).deletion());
+        if (!vectors.isEmpty()) {
+            draft.skipTo(stamp);
+        }
+        List<DataFile> whole = deletion.found().stream()
+                .flatMap(found -> found.whole().stream())
+                .map(draft.before::file)
+                .filter(file -> file != null && !file.removed())
+                .toList();
+        long rows = 0;
+        for (DataFile file : whole) {
+            rows += file.rows() - file.deadRows();
+            draft.files = draft.files.remove(file.id(), draft.instant);
+        }
+        for (Map.Entry<Long, VectorRef> grown : vectors.entrySet()) {
+            if (draft.files.find(grown.getKey()) instanceof DataFile file) {
+                VectorRef vector = grown.getValue().withDeletedAt(draft.instant);
+                rows += vector.deadRows() - file.deadRows();
+                draft.files = draft.files.replace(file.withVector(vector.succeeding(file.vector(), draft.timeMillis)));
+            }
+        }
+        draft.pins = draft.pins.minus(pin);
+        draft.ledger = draft.ledger.plus(deletion.claim(), draft.instant);
+        if (!whole.isEmpty() || !vectors.isEmpty()) {
+            draft.noteWrite(TERMS);
+        }
+        draft.note(Event.Kind.DELETE, deletion.requestId(), whole.size() + vectors.size(), rows);
+    }
+}

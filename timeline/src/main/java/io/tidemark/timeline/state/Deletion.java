@@ -1,0 +1,60 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.Since;
+import io.tidemark.store.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deletion by condition that is under way, and its progress. It searches the files of its {@link Pin}, which compaction
+ * leaves alone meanwhile.
+ *
+ * @param probe the same condition on a ready index, if there is one
+ * @param searchedBelow the files with lower ids have been searched
+ */
+@Since(Deletion.FEATURE_LEVEL)
+public record Deletion(
+        String requestId, RowCondition condition, @Nullable RowCondition probe, long searchedBelow, List<Found> found) {
+
+    public static final int FEATURE_LEVEL = 4;
+
+    /**
+     * The matches in some files, dead ones included.
+     *
+     * @param whole the ids of those whose rows all match
+     * @param rows by the id of each other file that has any, a vector of them whose instants mean nothing
+     */
+    public record Found(List<Long> whole, Map<Long, Slice> rows) {}
+
+    /**
+     * Its request id is apart from those of commits. The receipt of a file is kept for good, so one in that place makes a
+     * very late repeat expire, which would otherwise kill later writes.
+     */
+    public Ledger.Claim claim() {
+        String name = "\0deletion " + requestId;
+        return new Ledger.Claim(
+                name,
+                List.of(),
+                List.of(name
+                        + condition.ranges().stream()
+                                .map(range -> " " + range.from() + "-" + range.to())
+                                .collect(Collectors.joining())));
+    }
+
+    public Deletion searched(long below, List<Found> more) {
+        return new Deletion(
+                requestId,
+                condition,
+                probe,
+                below,
+                Stream.concat(found.stream(), more.stream()).toList());
+    }
+
+    /** Whether a deletion that is under way goes by the positions of this file's rows. */
+    public static boolean holds(TableState state, long fileId) {
+        return state.pins().values().stream().anyMatch(pin -> pin.deletion() != null && fileId < pin.fileIds());
+    }
+}
