@@ -10,6 +10,7 @@ import io.tidemark.engine.compaction.Compaction;
 import io.tidemark.engine.compaction.SmallFiles;
 import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.engine.folding.Folding;
+import io.tidemark.engine.follow.DoubtedDeletes;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -171,6 +172,10 @@ public final class TableJobs {
     }
 
     public void clean(Retention retention, long furthestHorizon, Effort effort) {
+        if (effort != Effort.BACKGROUND && term.state().following() != null) {
+            // Erasure goes by vectors, and a followed table has no compaction that would bring them up to date.
+            term.lifetime().attempt("Folding", () -> folding.review(effort));
+        }
         Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
         if (effort == Effort.BACKGROUND) {
             sweepBehindACheckpoint(doomed);
@@ -249,6 +254,7 @@ public final class TableJobs {
             boolean hurried = smallFiles.worthARound();
             smallFiles.noteRound();
             if (term.state().following() != null) {
+                folding.review(DoubtedDeletes.suit(term.state()) ? Effort.BACKGROUND : Effort.REQUESTED);
                 return;
             }
             Lifetime lifetime = term.lifetime();

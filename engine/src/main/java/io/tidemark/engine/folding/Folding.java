@@ -164,7 +164,7 @@ public final class Folding {
                 long through = log.settledThrough(file);
                 FoldDeletes.Vectors grown = job.await(job.run(
                         new FoldDeletes(
-                                state.schema().keyColumns(),
+                                state.deleteKey(),
                                 List.of(file),
                                 LoggedDeletes.of(log, List.of(file)).upTo(through),
                                 job.output()),
@@ -241,10 +241,7 @@ public final class Folding {
                 job.awaitAll(Groups.ofRows(files, term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
                         .map(some -> job.run(
                                         new FoldDeletes(
-                                                state.schema().keyColumns(),
-                                                some,
-                                                LoggedDeletes.of(log, some),
-                                                job.output()),
+                                                state.deleteKey(), some, LoggedDeletes.of(log, some), job.output()),
                                         group)
                                 .thenCompose(vectors -> job.record(new VectorsGrown(
                                         job.pin(),

@@ -1,10 +1,16 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.format.vector.DeleteLogWriter;
+import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,9 +56,13 @@ final class DeleteSearch {
     private final Map<Long, List<Deletion>> byPosition = new TreeMap<>();
     private final Map<Optional<String>, List<Deletion>> byEquality = new HashMap<>();
     private final Set<Long> scanned = new TreeSet<>();
-    private Map<Long, RoaringBitmap> suspects = Map.of();
+    private final Job job;
+    private Suspects suspects = Suspects.NONE;
+    /** By id, the files whose suspects go to the delete log, and to no task. */
+    private final Map<Long, Target> doubted = new HashMap<>();
 
-    DeleteSearch(Term term, String layout, Round round) {
+    DeleteSearch(Term term, Job job, String layout, Round round) {
+        this.job = job;
         this.term = term;
         this.layout = layout;
         this.rule = term.node()
@@ -66,7 +76,7 @@ final class DeleteSearch {
     }
 
     /** @param complete the round has all of its snapshot's deletes, so any file with dead rows may have lost some */
-    List<Share> divide(boolean complete, Function<List<SourceFile>, Optional<Map<Long, RoaringBitmap>>> indexes) {
+    List<Share> divide(boolean complete, Function<List<SourceFile>, Optional<Suspects>> indexes) {
         Map<Boolean, List<Deletion>> kinds = round.deletions().stream()
                 .collect(Collectors.partitioningBy(deletion -> deletion.file().deletesByPosition()));
         findByPosition(Objects.requireNonNull(kinds.get(true)));
@@ -74,10 +84,16 @@ final class DeleteSearch {
         findByEquality(equalities, complete ? Optional.empty() : indexes.apply(added(equalities)));
         Set<Long> ids = new TreeSet<>(byPosition.keySet());
         ids.addAll(scanned);
-        ids.addAll(suspects.keySet());
+        if (suspects.hashed() instanceof Suspects.Hashed hashed
+                && DoubtedDeletes.canLog(job.snapshot(), hashed.columns(), added(equalities))) {
+            // A file that gets a new vector anyway must have all its deletes there.
+            suspects.rows().keySet().stream()
+                    .filter(id -> !ids.contains(id) && !hashed.debt().contains(id))
+                    .forEach(id -> doubted.put(id, round.target(id, null)));
+        }
+        suspects.rows().keySet().stream().filter(id -> !doubted.containsKey(id)).forEach(ids::add);
         if (complete) {
-            round.before()
-                    .filesAt(round.before().instant(), FileTrait.WITH_VECTOR)
+            withDeadRows(job.snapshot())
                     .filter(file -> round.target(file.id(), null).endStep() > 0)
                     .forEach(file -> ids.add(file.id()));
         }
@@ -94,6 +110,36 @@ final class DeleteSearch {
                 .toList();
     }
 
+    /** After {@link #divide}, writes the deletes that it has left to no task. */
+    SnapshotsFollowed.@Nullable Doubted logDoubts(DoubtedDeletes doubts, long firstInstant) {
+        if (!(suspects.hashed() instanceof Suspects.Hashed hashed)) {
+            return null;
+        }
+        DeleteLogWriter log =
+                new DeleteLogWriter(term.node().store(), job.output().names(term.node(), "deaths"));
+        doubts.log(
+                hashed,
+                round.deletions().stream().filter(DeleteSearch::isAddedEquality).toList(),
+                doubted,
+                rule,
+                round.before().files().nextId(),
+                firstInstant,
+                log);
+        List<DeleteLogShard> shards = log.finish();
+        return shards.isEmpty() ? null : new SnapshotsFollowed.Doubted(hashed.columns(), shards);
+    }
+
+    /** The files of the latest instant that may have some. */
+    static Stream<DataFile> withDeadRows(TableState state) {
+        return state.tail().log().runs().isEmpty()
+                ? state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
+                : state.filesAt(state.instant());
+    }
+
+    private static boolean isAddedEquality(Deletion deletion) {
+        return deletion.role() == Deletion.Role.ADDED && !deletion.file().deletesByPosition();
+    }
+
     static long rowsToRead(Target target) {
         int[] few = target.suspects();
         return few == null ? target.file().rows() : few.length * ROWS_PER_SUSPECT;
@@ -101,8 +147,7 @@ final class DeleteSearch {
 
     static List<SourceFile> added(List<Deletion> deletions) {
         return deletions.stream()
-                .filter(deletion -> deletion.role() == Deletion.Role.ADDED
-                        && !deletion.file().deletesByPosition())
+                .filter(DeleteSearch::isAddedEquality)
                 .map(Deletion::file)
                 .toList();
     }
@@ -139,8 +184,8 @@ final class DeleteSearch {
     }
 
     /** An index knows only the files from before the round, and only says what the added deletes match. */
-    private void findByEquality(List<Deletion> deletions, Optional<Map<Long, RoaringBitmap>> indexed) {
-        suspects = indexed.orElse(Map.of());
+    private void findByEquality(List<Deletion> deletions, Optional<Suspects> indexed) {
+        suspects = indexed.orElse(Suspects.NONE);
         Map<Scope, Deletion> widest = new LinkedHashMap<>();
         for (Deletion deletion : deletions) {
             byEquality
@@ -166,14 +211,18 @@ final class DeleteSearch {
         }
     }
 
+    /** With the vector that the pin holds, since folding may have replaced the one that the round began with. */
     private Target target(long id) {
-        Target whole = round.target(id, null);
-        RoaringBitmap few = suspects.getOrDefault(id, new RoaringBitmap());
-        return scanned.contains(id)
-                        || few.getLongCardinality() * ROWS_PER_SUSPECT
-                                > whole.file().rows()
-                ? whole
-                : round.target(id, few.toArray());
+        Target target = round.target(id, null);
+        RoaringBitmap few = suspects.rows().getOrDefault(id, new RoaringBitmap());
+        boolean whole = scanned.contains(id)
+                || few.getLongCardinality() * ROWS_PER_SUSPECT > target.file().rows();
+        return new Target(
+                Objects.requireNonNullElse(job.snapshot().file(id), target.file()),
+                target.provenance(),
+                target.firstStep(),
+                target.endStep(),
+                whole ? null : few.toArray());
     }
 
     private List<Deletion> deletionsOf(List<Target> targets) {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
@@ -17,12 +18,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a round's delete files into the deletion vectors of some data files.
  *
  * @param complete the deletions are all that the snapshot has, and not only what changed
  * @param firstInstant that of the round's first step
+ * @param logged what the delete log has of the targets, which their new vectors take over
  */
 @JsonTypeName("FindDeaths")
 public record FindDeletes(
@@ -31,7 +34,8 @@ public record FindDeletes(
         List<Target> targets,
         boolean complete,
         long firstInstant,
-        Output output)
+        Output output,
+        @Since(4) @Nullable KnownDeletes logged)
         implements SourceTask<FindDeletes.Found>, WritingTask<FindDeletes.Found> {
     /**
      * @param vectors by file id, those that changed
@@ -42,8 +46,8 @@ public record FindDeletes(
 
     @Override
     public Found run(NodeContext node, SourceReader source) {
-        List<DeletionVector> stored =
-                Readers.of(node).vectorsOf(targets.stream().map(Target::file).toList());
+        List<DeletionVector> stored = KnownDeletes.vectors(
+                logged, Readers.of(node), targets.stream().map(Target::file).toList());
         List<Target> alive = IntStream.range(0, targets.size())
                 .mapToObj(i -> targets.get(i).sparing(stored.get(i)))
                 .toList();

@@ -17,9 +17,10 @@ import io.tidemark.engine.settling.RangeOwners;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.FileStarts;
 import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
@@ -36,9 +37,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -54,6 +57,7 @@ final class IndexedDeletes implements TableSource {
     /** Entries include a key's dead versions, and a few keys may have very many. */
     private static final int SPARE_ENTRIES = 1 << 22;
 
+    private static final int DELETE_FILES_PER_TASK = 32;
     private static final int KEYS_PER_LOOKUP = 10_000;
     private static final int PARALLEL_LOOKUPS = 8;
 
@@ -96,22 +100,20 @@ final class IndexedDeletes implements TableSource {
                                 && deletes.stream().allMatch(file -> covers(file, index)));
     }
 
-    /** By file id, the positions that the deletes may match, dead or alive. Empty if no index narrows them down. */
-    Optional<Map<Long, RoaringBitmap>> suspects(Job job, String layout, List<SourceFile> deletes) {
+    /** Empty if no index narrows them down. */
+    Optional<Suspects> suspects(Job job, String layout, List<SourceFile> deletes) {
         if (keysIn(deletes) > MOST_KEYS) {
             return Optional.empty();
         }
         for (Index index : serving(job.snapshot(), deletes).toList()) {
-            List<byte[]> keys = new Workers(term)
-                    .run(
-                            new ReadDeletedKeys(
-                                    layout, deletes, index.spec().terms().leadingColumns()),
-                            true)
-                    .list();
-            Optional<Map<Long, RoaringBitmap>> found =
-                    index.spec().layout() == Layout.HASH && Follower.isAtLevel4(job.snapshot())
-                            ? probe(job, index, keys)
-                            : lookUp(index, keys);
+            List<Column> columns = index.spec().terms().leadingColumns();
+            Optional<Suspects> found = index.spec().layout() == Layout.HASH && Follower.isAtLevel4(job.snapshot())
+                    ? probe(job, index, digest(layout, deletes, columns))
+                    : lookUp(
+                            index,
+                            new Workers(term)
+                                    .run(new ReadDeletedKeys(layout, deletes, columns), true)
+                                    .list());
             if (found.isPresent()) {
                 return found;
             }
@@ -150,36 +152,61 @@ final class IndexedDeletes implements TableSource {
                 && terms.leadingColumns().stream().map(Column::id).allMatch(deletes.equalityIds()::contains);
     }
 
-    /** On the workers, which confirm each row later anyway. Every row of a file in debt is a suspect. */
-    private Optional<Map<Long, RoaringBitmap>> probe(Job job, Index index, List<byte[]> keys) {
+    private DigestRows digest(String layout, List<SourceFile> deletes, List<Column> columns) {
+        List<DigestDeletedKeys> tasks = new ArrayList<>();
+        for (List<SourceFile> some : Groups.ofSize(deletes, DELETE_FILES_PER_TASK)) {
+            tasks.add(new DigestDeletedKeys(layout, some, tasks.size() * DELETE_FILES_PER_TASK, columns));
+        }
+        return DigestRows.join(new Workers(term)
+                        .runAll(tasks, true).stream()
+                                .map(keys -> DigestRows.decode(keys.rows(), "the keys of a source's deletes"))
+                                .toList())
+                .sorted();
+    }
+
+    /** Every row of a file in debt is a suspect. */
+    private Optional<Suspects> probe(Job job, Index index, DigestRows keys) {
         TableState state = job.snapshot();
         List<Run> runs =
                 index.coverage().runs().values().stream().map(StoredRun::run).toList();
-        List<ProbeDeletedKeys.Hits> hits;
+        List<ProbeDeletedKeys.Hits> found;
         try {
-            hits = probe(
+            found = probe(
                     job,
                     runs,
-                    keys.stream().mapToLong(KeyHash::of).sorted().distinct().toArray());
+                    IntStream.iterate(0, row -> row < keys.size(), keys::endOfKey)
+                            .mapToLong(keys::key)
+                            .toArray());
         } catch (DamagedObjectException damage) {
             reportDamagedRun(index.id(), damage.location());
             return Optional.empty();
         }
-        if (hits.stream().anyMatch(some -> some.ordinals().size() < runs.size())) {
+        if (found.stream().anyMatch(some -> some.pairs().size() < runs.size())) {
             return Optional.empty();
         }
-        Map<Long, RoaringBitmap> suspects = new TreeMap<>();
-        for (ProbeDeletedKeys.Hits some : hits) {
-            for (int i = 0; i < runs.size(); i++) {
-                addRows(runs.get(i), some.ordinals().get(i), suspects);
+        List<Suspects.Hit> hits = new ArrayList<>();
+        for (int i = 0; i < runs.size(); i++) {
+            FileStarts starts = new FileStarts(runs.get(i).fileRows());
+            for (ProbeDeletedKeys.Hits some : found) {
+                long[] pairs = some.pairs().get(i);
+                for (int at = 0; at < pairs.length; at += 2) {
+                    int file = starts.fileOf(pairs[at + 1]);
+                    hits.add(new Suspects.Hit(
+                            pairs[at], runs.get(i).fileIds()[file], (int) (pairs[at + 1] - starts.start(file))));
+                }
             }
         }
-        index.coverage().debt().stream()
+        Map<Long, RoaringBitmap> rows = new TreeMap<>();
+        hits.forEach(hit ->
+                rows.computeIfAbsent(hit.fileId(), _ -> new RoaringBitmap()).add(hit.position()));
+        Set<Long> debt = index.coverage().debt();
+        debt.stream()
                 .map(state::file)
                 .filter(Objects::nonNull)
-                .forEach(file -> suspects.put(file.id(), RoaringBitmap.bitmapOfRange(0, file.rows())));
-        suspects.keySet().removeIf(id -> !(state.file(id) instanceof DataFile file) || file.removed());
-        return Optional.of(suspects);
+                .forEach(file -> rows.put(file.id(), RoaringBitmap.bitmapOfRange(0, file.rows())));
+        rows.keySet().removeIf(id -> !(state.file(id) instanceof DataFile file) || file.removed());
+        return Optional.of(
+                new Suspects(rows, new Suspects.Hashed(index.spec().terms().leadingColumns(), keys, hits, debt)));
     }
 
     private List<ProbeDeletedKeys.Hits> probe(Job job, List<Run> runs, long[] hashes) {
@@ -202,19 +229,8 @@ final class IndexedDeletes implements TableSource {
         return tasks.stream().map(job::await).toList();
     }
 
-    private static void addRows(Run run, long[] ascendingOrdinals, Map<Long, RoaringBitmap> rows) {
-        int file = 0;
-        long start = 0;
-        for (long ordinal : ascendingOrdinals) {
-            while (ordinal >= start + run.fileRows()[file]) {
-                start += run.fileRows()[file++];
-            }
-            rows.computeIfAbsent(run.fileIds()[file], _ -> new RoaringBitmap()).add((int) (ordinal - start));
-        }
-    }
-
     /** In the keys' order, so that no two lookups read the same blocks of a sorted index. */
-    private Optional<Map<Long, RoaringBitmap>> lookUp(Index index, List<byte[]> keys) {
+    private Optional<Suspects> lookUp(Index index, List<byte[]> keys) {
         List<Column> columns = index.spec().terms().leadingColumns();
         Map<Long, RoaringBitmap> suspects = new TreeMap<>();
         AtomicLong room = new AtomicLong((long) MOST_ROWS_PER_KEY * keys.size() + KEYS_PER_LOOKUP);
@@ -243,7 +259,7 @@ final class IndexedDeletes implements TableSource {
             // The index was dropped or is damaged, or a file has expired. A scan does not depend on it.
             return Optional.empty();
         }
-        return room.get() < 0 ? Optional.empty() : Optional.of(suspects);
+        return room.get() < 0 ? Optional.empty() : Optional.of(new Suspects(suspects, null));
     }
 
     private static Condition unlessReplaced(List<Column> expected, List<Column> actual, Condition condition) {

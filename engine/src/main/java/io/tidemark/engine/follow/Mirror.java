@@ -13,7 +13,6 @@ import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
-import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
@@ -54,6 +53,7 @@ final class Mirror {
     private final FileRoom room;
     private final Workers workers;
     private final IndexedDeletes indexedDeletes;
+    private final DoubtedDeletes doubts = new DoubtedDeletes();
     private final PassingOver passing;
 
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
@@ -335,28 +335,37 @@ final class Mirror {
         }
         if (round.deletions().isEmpty()
                 && !(complete
-                        && round.before()
-                                .retainedFiles(FileTrait.WITH_VECTOR)
-                                .findAny()
-                                .isPresent())) {
+                        && DeleteSearch.withDeadRows(round.before()).findAny().isPresent())) {
             record(round, null);
             return true;
         }
         List<SourceFile> equalities = DeleteSearch.added(round.deletions());
         boolean unindexed = !complete && !indexedDeletes.canServe(equalities);
         try (Job job = Job.pinned(term, Pin.Kind.FOLLOW, Duration.ZERO)) {
-            List<DeleteSearch.Share> shares = new DeleteSearch(term, layoutOf(head), round)
-                    .divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
+            doubts.begin();
+            DeleteSearch search = new DeleteSearch(term, job, layoutOf(head), round);
+            List<DeleteSearch.Share> shares =
+                    search.divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
             if (!equalities.isEmpty()) {
                 costlyDeletes = shares.size() > 1 && !indexedDeletes.canServe(equalities)
                         ? List.of(equalities.getLast())
                         : List.of();
             }
-            long firstInstant = Math.ceilDiv(term.state().instant() + lead * shares.size(), FIRST_LEAD) * FIRST_LEAD;
+            long firstInstant =
+                    Math.ceilDiv(term.state().instant() + lead * Math.max(1, shares.size()), FIRST_LEAD) * FIRST_LEAD;
             List<FindDeletes> tasks = shares.stream()
                     .map(share -> new FindDeletes(
-                            layoutOf(head), share.deletions(), share.targets(), complete, firstInstant, job.output()))
+                            layoutOf(head),
+                            share.deletions(),
+                            share.targets(),
+                            complete,
+                            firstInstant,
+                            job.output(),
+                            KnownDeletes.of(
+                                    job.snapshot(),
+                                    share.targets().stream().map(Target::file).toList())))
                     .toList();
+            SnapshotsFollowed.Doubted doubted = search.logDoubts(doubts, firstInstant);
             // A scan that began during a build has had few slots, and most of it is still to come.
             BooleanSupplier overtaken =
                     () -> unindexed && shares.size() > term.board().slots() && indexedDeletes.canServe(equalities);
@@ -375,7 +384,10 @@ final class Mirror {
             try {
                 record(
                         round,
-                        vectors.isEmpty() ? null : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors));
+                        vectors.isEmpty() && doubted == null
+                                ? null
+                                : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors, doubted));
+                doubts.recorded();
             } catch (TidemarkException e) {
                 if (term.state().instant() >= firstInstant) {
                     lead = Math.min(LONGEST_LEAD, lead * 10);

@@ -29,8 +29,8 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
 
     private static final int PARALLEL_RUNS = 32;
 
-    /** @param ordinals for each run; none if there were too many */
-    public record Hits(List<long[]> ordinals) {}
+    /** @param pairs for each run, a hash and an ordinal for each of its hits; none if there were too many */
+    public record Hits(List<long[]> pairs) {}
 
     private record Step(int run, HashProbe.Step probes) {}
 
@@ -48,13 +48,13 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
                 .toList();
         AtomicLong room = new AtomicLong(most);
         List<long[]> found = node.scheduler().map(steps, PARALLEL_STEPS, step -> {
-            LongStream.Builder ordinals = LongStream.builder();
-            step.probes.run((_, ordinal) -> {
+            LongStream.Builder pairs = LongStream.builder();
+            step.probes.run((number, ordinal) -> {
                 if (room.decrementAndGet() >= 0) {
-                    ordinals.add(ordinal);
+                    pairs.add(hashes[number]).add(ordinal);
                 }
             });
-            return ordinals.build().toArray();
+            return pairs.build().toArray();
         });
         if (room.get() < 0) {
             return new Hits(List.of());
@@ -64,9 +64,7 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
         for (int i = 0; i < steps.size(); i++) {
             Arrays.stream(found.get(i)).forEach(byRun.get(steps.get(i).run));
         }
-        return new Hits(byRun.stream()
-                .map(ordinals -> ordinals.build().sorted().toArray())
-                .toList());
+        return new Hits(byRun.stream().map(pairs -> pairs.build().toArray()).toList());
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.follow.SourceComparison.Findings;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
@@ -109,8 +111,7 @@ final class SourceChecks {
         long startNanos = term.scheduler().nanoTime();
         long doubt = doubted.get();
         TakeCensus.Depth depth = doubt == NONE ? TakeCensus.Depth.DELETES : TakeCensus.Depth.FOOTERS;
-        Findings latest = comparisonOf(state)
-                .compare(head, state.instant(), depth)
+        Findings latest = compare(state, head, state.instant(), depth)
                 .orElseThrow(() -> ErrorCode.REFUSED.error("The source has expired the snapshot"));
         Duration pause = Collections.max(
                 List.of(SHORTEST_PAUSE, term.scheduler().since(startNanos).multipliedBy(RESTING_FACTOR)));
@@ -164,7 +165,7 @@ final class SourceChecks {
 
     /** @param alsoIfUnknown the source may have expired the snapshot, and then nothing can show that the instant is right */
     private void expireIfWrong(SourceHead head, long instant, TakeCensus.Depth depth, boolean alsoIfUnknown) {
-        Optional<Findings> found = comparisonOf(term.state()).compare(head, instant, depth);
+        Optional<Findings> found = compare(term.state(), head, instant, depth);
         found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
             expireThrough(instant);
@@ -189,6 +190,17 @@ final class SourceChecks {
     private void record(TableState state, long instant) {
         if (Follower.isAtLevel4(state)) {
             term.record(new SourceCompared(instant));
+        }
+    }
+
+    /** Merges replace the delete log every few seconds, so it would not last through a comparison without a pin. */
+    private Optional<Findings> compare(TableState state, SourceHead head, long instant, TakeCensus.Depth depth) {
+        if (state.tail().log().runs().isEmpty()) {
+            return comparisonOf(state).compare(head, instant, depth);
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.READ, Duration.ZERO)) {
+            job.snapshot().checkReadable(instant);
+            return comparisonOf(job.snapshot()).compare(head, instant, depth);
         }
     }
 

@@ -10,13 +10,12 @@ import io.tidemark.engine.follow.TakeCensus.DeadRows;
 import io.tidemark.engine.follow.TakeCensus.Depth;
 import io.tidemark.engine.follow.TakeCensus.Item;
 import io.tidemark.engine.job.Groups;
-import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Following;
@@ -192,17 +191,19 @@ public final class SourceComparison {
     /** By location, and then the live files first, since they match fewer entries. */
     private Map<String, List<Held>> heldAt(long instant) {
         Map<String, List<Held>> held = new LinkedHashMap<>();
-        Readers readers = Readers.of(node).afresh();
-        for (List<DataFile> files : Groups.ofSize(state.filesAt(instant).toList(), VECTORS_AT_ONCE)) {
-            Iterator<DeletionVector> vectors = readers.vectorsOf(files).iterator();
-            for (DataFile file : files) {
+        List<CountDeadRows> tasks = Groups.ofSize(state.filesAt(instant).toList(), VECTORS_AT_ONCE).stream()
+                .map(files -> new CountDeadRows(files, KnownDeletes.of(state, files), instant))
+                .toList();
+        List<DeadRows> counts = new ArrayList<>();
+        // Only logged deletes take reads of data files.
+        runAll(tasks, hasWorkers() && !state.tail().log().runs().isEmpty(), found -> counts.addAll(found.byFile()));
+        Iterator<DeadRows> dead = counts.iterator();
+        for (CountDeadRows task : tasks) {
+            for (DataFile file : task.files()) {
                 List<Held> same = held.computeIfAbsent(file.source().location(), _ -> new ArrayList<>(1));
                 same.add(
                         file.removed() ? same.size() : 0,
-                        new Held(
-                                file,
-                                following.provenances().get(file.id()),
-                                DeadRows.of(vectors.next().deadAt(instant))));
+                        new Held(file, following.provenances().get(file.id()), dead.next()));
             }
         }
         return held;
@@ -232,16 +233,17 @@ public final class SourceComparison {
                         && found.footerChecksum() == known.footerChecksum());
     }
 
-    /** A few shares at a time, so that their results fit the heap and other jobs keep their slots. */
     private void census(SourceHead head, SourceSnapshot snapshot, boolean spelled, Depth depth, Consumer<Item> each) {
         long rowsWithDeletes = depth == Depth.ENTRIES
                 ? 0
-                : state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
-                        .mapToLong(DataFile::rows)
-                        .sum();
-        int atOnce = Math.max(1, workers.board().slots() / SLOTS_PER_TASK);
+                : state.tail().log().sourceKey() != null
+                        ? state.files().live().rows()
+                        : state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
+                                .mapToLong(DataFile::rows)
+                                .sum();
+
         long tasksOfRows = rowsWithDeletes / node.settings().taskRows();
-        long sharesOfRows = Math.max(Math.min(tasksOfRows, atOnce), tasksOfRows / TASKS_OF_ROWS_PER_SHARE);
+        long sharesOfRows = Math.max(Math.min(tasksOfRows, atOnce()), tasksOfRows / TASKS_OF_ROWS_PER_SHARE);
         int shares = Math.max(
                 Math.ceilDiv(state.files().live().files(), FILES_PER_SHARE),
                 Math.clamp(sharesOfRows, 1, MOST_SHARES_FOR_DELETES));
@@ -249,11 +251,20 @@ public final class SourceComparison {
         List<TakeCensus> tasks = IntStream.range(0, shares)
                 .mapToObj(share -> new TakeCensus(layout, head.schema(), snapshot.listing(), share, shares, depth))
                 .toList();
-        for (List<TakeCensus> some : Groups.ofSize(tasks, atOnce)) {
-            (hasWorkers()
+        runAll(tasks, hasWorkers(), found -> found.items().forEach(each));
+    }
+
+    /** A few at a time, so that their results fit the heap and other jobs keep their slots. */
+    private <R> void runAll(List<? extends Task<R>> tasks, boolean onWorkers, Consumer<R> each) {
+        for (var some : Groups.ofSize(tasks, atOnce())) {
+            (onWorkers
                             ? workers.runAll(some, new TaskGroup(Lane.UPKEEP), () -> false).stream()
                             : some.stream().map(task -> task.run(node)))
-                    .forEach(found -> found.items().forEach(each));
+                    .forEach(each);
         }
+    }
+
+    private int atOnce() {
+        return Math.max(1, workers.board().slots() / SLOTS_PER_TASK);
     }
 }

@@ -153,14 +153,14 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
                         0, 0, Objects.requireNonNull(file.vector()).sinceMillis()));
     }
 
-    /** No later vector may gain a delete up to it. A followed file's deletes go straight into its vector. */
+    /** No later vector may gain a delete up to it. With no delete log, a followed file's deletes go straight into its vector. */
     private long throughOf(DataFile file) {
         Tail tail = state.tail();
         boolean allFolded = VectorRef.deletedAt(file) > file.foldedThrough()
                 && !tail.log().hasDeletesAfter(file.foldedThrough())
                 && tail.between(tail.log().settledThrough(file), state.horizon())
                         .isEmpty();
-        return state.following() != null || allFolded
+        return (state.following() != null && tail.log().sourceKey() == null) || allFolded
                 ? state.horizon()
                 : Math.min(state.horizon(), file.foldedThrough());
     }

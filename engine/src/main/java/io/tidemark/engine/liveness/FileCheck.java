@@ -11,6 +11,7 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -71,6 +72,17 @@ public final class FileCheck {
     public void decide(int position, KeyDigest key) {
         if (doubts.remove(position) instanceof List<Doubt> ofRow) {
             addMatching(position, ofRow, key);
+        }
+    }
+
+    /** Takes each row that one of these keys may have killed to have that key. */
+    void presume(Set<KeyDigest> keys) {
+        for (int position : inDoubt()) {
+            doubts.getOrDefault(position, List.of()).stream()
+                    .map(Doubt::killer)
+                    .filter(keys::contains)
+                    .findAny()
+                    .ifPresent(key -> decide(position, key));
         }
     }
 

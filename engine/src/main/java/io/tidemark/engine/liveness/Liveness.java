@@ -1,8 +1,10 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.engine.Fanout;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
@@ -18,11 +20,13 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule for which rows of a file are live at an instant. A row is dead if, by then, the file's vector has it, or the
@@ -44,18 +48,22 @@ public final class Liveness {
 
     private final Readers readers;
     private final List<Column> keyColumns;
+    /** Set where the key is no record key, so that callers do not read it and a check has to. */
+    private final @Nullable Fanout keyReads;
+
     private final LoggedDeletes log;
     private final Unsettled tail;
     private final TailSearch search;
 
     /** For files that are settled through the log's instant. */
     public Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log) {
-        this(readers, keyColumns, log, Unsettled.NONE);
+        this(readers, keyColumns, null, log, Unsettled.NONE);
     }
 
-    Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log, Unsettled tail) {
+    Liveness(Readers readers, List<Column> keyColumns, @Nullable Fanout keyReads, LoggedDeletes log, Unsettled tail) {
         this.readers = readers;
         this.keyColumns = keyColumns;
+        this.keyReads = keyReads;
         this.log = log;
         this.tail = tail;
         this.search = new TailSearch(tail.keys(), tail.lastWrite(), readers.keySets(), readers.scheduler());
@@ -63,7 +71,7 @@ public final class Liveness {
 
     /** The same rule, by the deletes that the store holds now. */
     public Liveness afresh() {
-        return new Liveness(readers.afresh(), keyColumns, log, tail);
+        return new Liveness(readers.afresh(), keyColumns, keyReads, log, tail);
     }
 
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
@@ -72,6 +80,7 @@ public final class Liveness {
                 ? new Liveness(
                         readers,
                         keyColumns,
+                        keyReads,
                         log,
                         new Unsettled(
                                 tail.keys().withFilter(Strides.UNBROKEN), tail.lastWrite(), tail.settledThrough()))
@@ -89,8 +98,23 @@ public final class Liveness {
 
     /** Starts checking some rows. The files are in id order and hold the addresses, which ascend. */
     public List<FileCheck> check(List<DataFile> files, long[] addresses) {
+        return checkSeeking(files, addresses, Set::of);
+    }
+
+    /** @param sought keys such that the caller wants no row with the hash of one, unless it has that key */
+    public List<FileCheck> checkSeeking(List<DataFile> files, long[] addresses, Supplier<Set<KeyDigest>> sought) {
         List<DeleteLogShard> shards = shardsFor(files);
-        return check(files, shards, () -> readers.deletes().of(shards, addresses));
+        List<FileCheck> checks = check(files, shards, () -> readers.deletes().of(shards, addresses));
+        if (keyReads != null && !inDoubt(checks).isEmpty()) {
+            Set<KeyDigest> keys = sought.get();
+            checks.forEach(check -> check.presume(keys));
+            keyReads.map(inDoubt(checks), this::offerDoubted).forEach(FileCheck::endDoubts);
+        }
+        return checks;
+    }
+
+    private static List<FileCheck> inDoubt(List<FileCheck> checks) {
+        return checks.stream().filter(check -> check.inDoubt().length > 0).toList();
     }
 
     /** Checks ascending positions of a settled file, and reads the keys of those in doubt. */
@@ -136,17 +160,11 @@ public final class Liveness {
         // One file may have any number of deletes, so the doubts of each stretch end before the next is read.
         for (Supplier<DigestRows> next : stretches) {
             firstSay.accept(checks);
-            readers.scheduler()
-                    .map(
-                            checks.stream()
-                                    .filter(check -> check.inDoubt().length > 0)
-                                    .toList(),
-                            PARALLEL_FILES,
-                            check -> {
-                                readers.scheduler().betweenSteps();
-                                offerDoubted(check).endDoubts();
-                                return check;
-                            });
+            readers.scheduler().map(inDoubt(checks), PARALLEL_FILES, check -> {
+                readers.scheduler().betweenSteps();
+                offerDoubted(check).endDoubts();
+                return check;
+            });
             checks.forEach(FileCheck::pack);
             addLogged(checks, next.get());
         }

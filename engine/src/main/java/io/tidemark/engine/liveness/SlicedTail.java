@@ -36,7 +36,7 @@ public final class SlicedTail {
                 Groups.packed(parts, part -> (double) part.keys().count() / keysPerSlice)) {
             Liveness.Unsettled keys = new Liveness.Unsettled(
                     loader.load(slice), slice.getLast().instant(), state.tail().log()::settledThrough);
-            addDead(new Liveness(readers, state.schema().keyColumns(), log, keys).forRows(Long.MAX_VALUE));
+            addDead(new Liveness(readers, state.schema().keyColumns(), null, log, keys).forRows(Long.MAX_VALUE));
         }
     }
 

@@ -75,7 +75,8 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
                 instant,
                 new Liveness(
                         readers,
-                        state.schema().keyColumns(),
+                        state.deleteKey(),
+                        state.following() == null ? null : fanout,
                         new LoggedDeletes(List.copyOf(tail.log().runs().values()), instant),
                         new Liveness.Unsettled(keys, lastWrite, settledThrough)));
     }

@@ -82,6 +82,6 @@ record DoubtedKeys(TableView view, SpreadFetch spread) {
     }
 
     private List<Column> keyColumns() {
-        return view.state().schema().keyColumns();
+        return view.state().deleteKey();
     }
 }

@@ -1,13 +1,17 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A condition as sorted, disjoint ranges of encoded keys. */
 public record KeyRanges(List<KeyRange> ranges) {
@@ -49,6 +53,14 @@ public record KeyRanges(List<KeyRange> ranges) {
 
     boolean oneKey() {
         return ranges.size() == 1 && allExact();
+    }
+
+    /** Of ranges that are all exact. */
+    Set<KeyDigest> keysAloneWithTheirHash() {
+        return ranges.stream().map(KeyRange::from).collect(Collectors.groupingBy(KeyHash::of)).values().stream()
+                .filter(keys -> keys.size() == 1)
+                .map(keys -> KeyDigest.of(keys.getFirst(), 0, keys.getFirst().length))
+                .collect(Collectors.toSet());
     }
 
     public boolean contains(byte[] bytes, int start, int end) {

@@ -9,6 +9,7 @@ import io.tidemark.engine.lookup.SpreadFetch.Want;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -150,8 +152,8 @@ final class RowFetcher {
 
     private List<Row> fetch(long[] addresses, ReadRoom room) {
         List<Candidates> files = byFile(addresses);
-        Supplier<List<FileCheck>> checking =
-                () -> view.liveness().check(files.stream().map(Candidates::file).toList(), addresses);
+        Supplier<List<FileCheck>> checking = () -> view.liveness()
+                .checkSeeking(files.stream().map(Candidates::file).toList(), addresses, this::soughtKeys);
         Scheduler scheduler = view.readers().scheduler();
         // One row is most likely live, so on a cold store it is fetched while its deletes are looked for.
         boolean overlap = addresses.length == 1
@@ -210,6 +212,15 @@ final class RowFetcher {
                     IndexTerms.of(keyColumns));
             return ranges.contains(key.bytes(), key.offsets()[0], key.offsets()[1]);
         }
+    }
+
+    /** They spare a hot key the reading of its dead versions. */
+    private Set<KeyDigest> soughtKeys() {
+        return hashedTerms != null
+                        && hashedTerms.leadingColumns().size() == hashedTerms.size()
+                        && view.state().tail().log().isOn(hashedTerms.leadingColumns())
+                ? ranges.keysAloneWithTheirHash()
+                : Set.of();
     }
 
     private List<Candidates> byFile(long[] addresses) {

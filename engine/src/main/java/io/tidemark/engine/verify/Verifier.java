@@ -84,7 +84,7 @@ public final class Verifier {
                 group -> group.stream().anyMatch(own::unsettled),
                 group -> new FileSurvey(
                         index.spec(),
-                        view.state().schema().keyColumns(),
+                        view.state().deleteKey(),
                         group,
                         LoggedDeletes.of(view.state().tail().log(), group).upTo(view.instant()),
                         ErasedRows.of(index.coverage(), group, DataFile::id)),

@@ -1,13 +1,13 @@
 package io.tidemark.format.run;
 
 /** Finds the file of an ordinal. A search of all files would miss the cache a dozen times for each entry of a large run. */
-final class FileStarts {
+public final class FileStarts {
     private final long[] starts;
     private final int shift;
     /** The file of the first ordinal of each stretch of 2^shift, which is no longer than the mean file. */
     private final int[] firstFiles;
 
-    FileStarts(int[] fileRows) {
+    public FileStarts(int[] fileRows) {
         starts = new long[fileRows.length + 1];
         for (int file = 0; file < fileRows.length; file++) {
             starts[file + 1] = starts[file] + fileRows[file];
@@ -30,12 +30,12 @@ final class FileStarts {
         return starts[files()];
     }
 
-    long start(int file) {
+    public long start(int file) {
         return starts[file];
     }
 
     /** The ordinal must be from 0 to the run's rows. */
-    int fileOf(long ordinal) {
+    public int fileOf(long ordinal) {
         int stretch = (int) (ordinal >> shift);
         return Search.lastAtMost(starts, firstFiles[stretch], firstFiles[stretch + 1] + 1, ordinal);
     }

@@ -101,6 +101,34 @@ final class FollowMutations {
                             "? round.addedIds().stream()",
                             "? round.addedIds().stream().filter(id -> deletion.role() != Deletion.Role.ADDED)")),
             new Mutation(
+                    "follow-doubts",
+                    "A row that only shares its hash with a deleted key lives",
+                    "Log every hit as certain",
+                    new Edit("DoubtedDeletes", "deletion.step(), key)", "deletion.step(), KeyDigest.NONE)")),
+            new Mutation(
+                    "follow-logged-deletes",
+                    "A follower's new vector has the logged deletes of its file",
+                    "Start from the old vector alone",
+                    new Edit("FindDeletes", "KnownDeletes.vectors( logged,", "KnownDeletes.vectors(null,")),
+            new Mutation(
+                    "follow-late-fold",
+                    "A fold does not replace a vector that the follower has written meanwhile",
+                    "Replace it",
+                    new Edit("VectorsGrown", "file.foldedThrough() > through", "false")),
+            new Mutation(
+                    "follow-sought-keys",
+                    "A lookup takes a row to have the sought key only if no other sought key has that hash",
+                    "Take it so for every key",
+                    new Edit("KeyRanges", "keys.size() == 1", "true")),
+            new Mutation(
+                    "follow-hot-keys",
+                    "A hot key's last delete spares the log only the files to which it applied",
+                    "Spare it all older files",
+                    new Edit(
+                            "DoubtedDeletes",
+                            "&& rule.applies(earlier.deletes, target.file().source().location(), target.provenance())",
+                            "")),
+            new Mutation(
                     "follow-lost-file",
                     "A file that the source has expired fails no build",
                     "Take it for damage",

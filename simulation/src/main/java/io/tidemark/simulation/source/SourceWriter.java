@@ -38,6 +38,9 @@ public final class SourceWriter {
     private final Supplier<List<Object[]>> newRows;
     private final Map<String, List<Object[]>> rowsByFile = new HashMap<>();
     private final Map<String, Map<String, List<Integer>>> positionsByFile = new HashMap<>();
+    /** How many columns its equality deletes have. One of them is drawn for each. */
+    private List<Integer> keyWidths;
+
     private long sequence;
     private int names;
 
@@ -47,6 +50,7 @@ public final class SourceWriter {
         this.world = world;
         this.dice = world.dice();
         this.newRows = newRows;
+        this.keyWidths = dice.oneOf(List.of(List.of(1), List.of(1), List.of(2), List.of(1, 2)));
     }
 
     public void step() {
@@ -77,7 +81,9 @@ public final class SourceWriter {
         return () -> goBackTo(before);
     }
 
+    /** By the first column, from now on. */
     public void upsert() {
+        keyWidths = List.of(1);
         sequence++;
         write(true);
     }
@@ -132,7 +138,7 @@ public final class SourceWriter {
             added.add(dataFile(own, sequence));
             if (upsert) {
                 boolean everywhere = dice.chance(0.2);
-                List<Column> columns = source.schema().columns().subList(0, dice.between(1, 2));
+                List<Column> columns = source.schema().columns().subList(0, dice.oneOf(keyWidths));
                 List<Object[]> keys = own.stream()
                         .map(row -> Arrays.copyOf(row, columns.size()))
                         .toList();

@@ -1,8 +1,10 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.follow.Follower;
+import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Oddity;
@@ -11,6 +13,7 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,6 +182,11 @@ public final class RandomRun {
         IntStream.range(0, dice.among(0, 3, 20)).forEach(_ -> writer.step());
         cluster.oracle().follow(source);
         director.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+        if (dice.nextBoolean()) {
+            // Equality deletes go through this one into the delete log.
+            director.execute(new CreateIndex(
+                    new IndexPlanned(director.process().uniqueName(), "id.HASH.", List.of("id"), Layout.HASH, 0)));
+        }
         Client owner = user("source");
         repeat(owner, Duration.ofMillis(dice.among(200, 500, 1200)), () -> {
             if (dice.chance(0.02) && source.history().size() > 1) {

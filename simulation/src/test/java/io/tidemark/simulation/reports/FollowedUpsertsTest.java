@@ -10,6 +10,8 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,17 +34,38 @@ class FollowedUpsertsTest {
     private int rowsInAWrite = ROWS_PER_FILE;
 
     @Test
-    void aHashIndexLeavesOneFileToReadAndOnlyWorkersReadIt() {
+    void withAHashIndexNoOldFileIsReadUntilItsDeletesAreFolded() {
         tell((story, writer) -> {
             story.build(Layout.HASH, "id");
-            Set<String> old = locations(story);
-            List<Call> reads = new ArrayList<>();
-            story.hold(call -> old.contains(call.subject()) && !reads.add(call));
-            upsertOneRow(writer);
-            story.client.execute(new FollowCommand.CatchUp());
+            List<Call> reads = readsOfPresentFiles(story);
+            upsert(story, writer);
+            assertThat(reads).isEmpty();
+            assertThat(loggedDeletes(story)).isEqualTo(1);
 
+            story.cleanAll();
+            assertThat(loggedDeletes(story)).isZero();
             assertThat(reads).isNotEmpty().allMatch(call -> call.from().startsWith("worker"));
             assertThat(reads.stream().map(Call::subject).distinct()).hasSize(1);
+            assertThat(story.state()
+                            .retainedFiles()
+                            .mapToInt(DataFile::deadRows)
+                            .sum())
+                    .isEqualTo(1);
+        });
+    }
+
+    @Test
+    void aHotKeysDeadVersionsAreNeitherLoggedAgainNorRead() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            IntStream.range(0, 6).forEach(_ -> upsert(story, writer));
+            List<Call> reads = readsOfPresentFiles(story);
+            upsert(story, writer);
+
+            assertThat(loggedDeletes(story)).isBetween(7L, 8L);
+
+            assertThat(story.equalTo("id", "p0")).hasSize(1);
+            assertThat(reads).isEmpty();
         });
     }
 
@@ -84,6 +107,26 @@ class FollowedUpsertsTest {
         nextId = 0;
         rowsInAWrite = 1;
         writer.upsert();
+    }
+
+    private void upsert(Story story, SourceWriter writer) {
+        upsertOneRow(writer);
+        story.client.execute(new FollowCommand.CatchUp());
+        story.await(
+                "its entries", () -> story.state().index("id").coverage().debt().isEmpty());
+    }
+
+    private static long loggedDeletes(Story story) {
+        return story.state().tail().log().runs().values().stream()
+                .mapToLong(DeleteLogRun::deletes)
+                .sum();
+    }
+
+    private static List<Call> readsOfPresentFiles(Story story) {
+        Set<String> present = locations(story);
+        List<Call> reads = new ArrayList<>();
+        story.hold(call -> present.contains(call.subject()) && !reads.add(call));
+        return reads;
     }
 
     private static Set<String> locations(Story story) {

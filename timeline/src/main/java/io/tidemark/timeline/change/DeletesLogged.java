@@ -49,6 +49,7 @@ public record DeletesLogged(long pin, long through, List<Long> behind, List<Dele
                 fileIds,
                 floor,
                 left,
-                shards.isEmpty() ? log.runs() : log.runs().plus(draft.instant, run)));
+                shards.isEmpty() ? log.runs() : log.runs().plus(draft.instant, run),
+                null));
     }
 }

@@ -1,7 +1,12 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Provenance;
@@ -30,8 +35,21 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
 
     public record Added(ParquetSource source, Provenance provenance) {}
 
-    /** @param byFile whole vectors, in which the deletes of step n have the instant {@code firstInstant + n} */
-    public record Vectors(long pin, long firstInstant, Map<Long, VectorRef> byFile) {}
+    /**
+     * The deletes of step n have the instant {@code firstInstant + n}.
+     *
+     * @param byFile whole vectors, with all that the delete log has of their files
+     * @param doubted deletes in other files
+     */
+    public record Vectors(
+            long pin,
+            long firstInstant,
+            Map<Long, VectorRef> byFile,
+            @Since(4) @Nullable Doubted doubted) {}
+
+    /** Rows that have the hash of a key which the source has deleted, for the delete log. */
+    @Since(4)
+    public record Doubted(List<Column> key, List<DeleteLogShard> shards) {}
 
     @Override
     public Verdict decide(TableState state) {
@@ -55,12 +73,34 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
             draft.horizon = first;
         }
         if (vectors != null) {
+            if (vectors.doubted != null) {
+                log(draft, vectors.doubted);
+            }
             vectors.byFile.forEach((id, vector) -> {
                 DataFile file = Objects.requireNonNull(draft.files.find(id));
                 long sinceMillis = file.vector() instanceof VectorRef old ? old.sinceMillis() : draft.timeMillis;
-                draft.files = draft.files.replace(file.withVector(vector.since(sinceMillis)));
+                DataFile grown = file.withVector(vector.since(sinceMillis));
+                draft.files = draft.files.replace(
+                        draft.tail.log().sourceKey() == null ? grown : grown.withFoldedThrough(draft.instant));
             });
         }
+    }
+
+    private static void log(Draft draft, Doubted doubted) {
+        DeleteLog log = draft.tail.log();
+        if (log.sourceKey() == null) {
+            // Until now every delete has gone straight into a vector.
+            draft.tail = draft.tail.folded(
+                    draft.before.instant(), draft.before.files().nextId());
+        }
+        DeleteLogRun run = new DeleteLogRun(draft.instant, draft.timeMillis, false, doubted.shards);
+        draft.tail = draft.tail.with(new DeleteLog(
+                draft.instant,
+                draft.files.nextId(),
+                draft.instant,
+                TreePMap.empty(),
+                log.runs().plus(draft.instant, run),
+                doubted.key));
     }
 
     private static void apply(Draft draft, Step step) {

@@ -29,7 +29,8 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
     public void apply(Draft draft) {
         vectors.forEach((id, vector) -> {
             DataFile file = draft.files.find(id);
-            if (file != null) {
+            // A follower may have written a vector meanwhile, which has all of this one and more.
+            if (file != null && !(draft.following != null && file.foldedThrough() > through)) {
                 draft.files = draft.files.replace(file.withVector(vector.succeeding(file.vector(), draft.timeMillis)));
             }
         });

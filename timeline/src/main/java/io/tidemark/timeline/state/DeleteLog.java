@@ -1,7 +1,11 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -13,11 +17,17 @@ import org.pcollections.TreePMap;
  * @param floor every file is settled through this instant, and so is what compaction is about to add, but for those behind
  * @param behind by id, how far those files are settled that the last round could not read
  * @param runs by the instant of the record that logged their last deletes
+ * @param sourceKey in a followed table, the columns of the equality deletes that are logged here
  */
 public record DeleteLog(
-        long through, long fileIds, long floor, TreePMap<Long, Long> behind, TreePMap<Long, DeleteLogRun> runs) {
+        long through,
+        long fileIds,
+        long floor,
+        TreePMap<Long, Long> behind,
+        TreePMap<Long, DeleteLogRun> runs,
+        @Since(4) @Nullable List<Column> sourceKey) {
     public static DeleteLog empty(long through, long fileIds) {
-        return new DeleteLog(through, fileIds, through, TreePMap.empty(), TreePMap.empty());
+        return new DeleteLog(through, fileIds, through, TreePMap.empty(), TreePMap.empty(), null);
     }
 
     /** Every commit up to this instant that supersedes one of the file's rows is in this log or in its vector. */
@@ -39,6 +49,20 @@ public record DeleteLog(
     }
 
     public DeleteLog with(TreePMap<Long, DeleteLogRun> changed) {
-        return new DeleteLog(through, fileIds, floor, behind, changed);
+        return new DeleteLog(through, fileIds, floor, behind, changed, sourceKey);
+    }
+
+    /** All that are logged together must be on the same columns. */
+    public boolean takesDeletesOn(List<Column> key) {
+        return runs.isEmpty() || isOn(key);
+    }
+
+    /** A renamed column is the same one. */
+    public boolean isOn(List<Column> key) {
+        return sourceKey != null
+                && sourceKey.size() == key.size()
+                && IntStream.range(0, key.size())
+                        .allMatch(i -> sourceKey.get(i).id() == key.get(i).id()
+                                && sourceKey.get(i).type().equals(key.get(i).type()));
     }
 }

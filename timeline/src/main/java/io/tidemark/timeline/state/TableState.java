@@ -3,9 +3,11 @@ package io.tidemark.timeline.state;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -63,6 +65,11 @@ public record TableState(
 
     public Schema schema() {
         return header.schema();
+    }
+
+    /** The columns by which a row's doubted deletes are decided. */
+    public List<Column> deleteKey() {
+        return Objects.requireNonNullElse(tail.log().sourceKey(), schema().keyColumns());
     }
 
     public TablePaths paths() {
