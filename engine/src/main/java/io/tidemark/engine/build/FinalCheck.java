@@ -39,6 +39,7 @@ final class FinalCheck {
 
     /** Returns with the index ready, or to be called again. */
     void attempt() {
+        term.backfills().runSequel();
         for (int payments = 1; !passes(IndexReadied.whole(index.id())); payments++) {
             try (Job job = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
                 if (!isClosing(job.snapshot())) {

@@ -16,13 +16,13 @@ import java.time.Duration;
     @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
 })
 public interface FollowCommand extends Command {
-    /** For a new table. Returns when it has the source's current snapshot. */
+    /** For a new table. Returns when it has the files of the source's current snapshot. */
     record BeginFollowing(SourceName source, String uuid) implements FollowCommand {
         @Override
         public long run(Leadership leader) {
             leader.term().record(new FollowingBegun(source, uuid));
             leader.follower().start();
-            leader.follower().catchUp(timeout().dividedBy(2));
+            leader.follower().takeIn(timeout().dividedBy(2));
             return leader.term().state().instant();
         }
 

@@ -5,11 +5,13 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,12 +59,15 @@ final class DeleteSearch {
     private final Map<Optional<String>, List<Deletion>> byEquality = new HashMap<>();
     private final Set<Long> scanned = new TreeSet<>();
     private final Job job;
+    private final DeleteLogWriter log;
+    private List<Column> loggedKey = List.of();
     private Suspects suspects = Suspects.NONE;
     /** By id, the files whose suspects go to the delete log, and to no task. */
     private final Map<Long, Target> doubted = new HashMap<>();
 
     DeleteSearch(Term term, Job job, String layout, Round round) {
         this.job = job;
+        this.log = new DeleteLogWriter(term.node().store(), job.output().names(term.node(), "deaths"));
         this.term = term;
         this.layout = layout;
         this.rule = term.node()
@@ -81,16 +86,15 @@ final class DeleteSearch {
                 .collect(Collectors.partitioningBy(deletion -> deletion.file().deletesByPosition()));
         findByPosition(Objects.requireNonNull(kinds.get(true)));
         List<Deletion> equalities = Objects.requireNonNull(kinds.get(false));
-        findByEquality(equalities, complete ? Optional.empty() : indexes.apply(added(equalities)));
+        boolean first = Following.lacksDeletes(round.before());
+        findByEquality(
+                equalities,
+                first
+                        ? logInBatches(equalities, indexes)
+                        : complete ? Optional.empty() : indexes.apply(added(equalities)));
         Set<Long> ids = new TreeSet<>(byPosition.keySet());
         ids.addAll(scanned);
-        if (suspects.hashed() instanceof Suspects.Hashed hashed
-                && DoubtedDeletes.canLog(job.snapshot(), hashed.columns(), added(equalities))) {
-            // A file that gets a new vector anyway must have all its deletes there.
-            suspects.rows().keySet().stream()
-                    .filter(id -> !ids.contains(id) && !hashed.debt().contains(id))
-                    .forEach(id -> doubted.put(id, round.target(id, null)));
-        }
+        doubted.putAll(toDoubt(suspects, equalities));
         suspects.rows().keySet().stream().filter(id -> !doubted.containsKey(id)).forEach(ids::add);
         if (complete) {
             withDeadRows(job.snapshot())
@@ -112,21 +116,65 @@ final class DeleteSearch {
 
     /** After {@link #divide}, writes the deletes that it has left to no task. */
     SnapshotsFollowed.@Nullable Doubted logDoubts(DoubtedDeletes doubts, long firstInstant) {
-        if (!(suspects.hashed() instanceof Suspects.Hashed hashed)) {
-            return null;
-        }
-        DeleteLogWriter log =
-                new DeleteLogWriter(term.node().store(), job.output().names(term.node(), "deaths"));
-        doubts.log(
-                hashed,
-                round.deletions().stream().filter(DeleteSearch::isAddedEquality).toList(),
-                doubted,
-                rule,
-                round.before().files().nextId(),
-                firstInstant,
-                log);
+        log(doubts, suspects, round.deletions(), doubted, firstInstant);
         List<DeleteLogShard> shards = log.finish();
-        return shards.isEmpty() ? null : new SnapshotsFollowed.Doubted(hashed.columns(), shards);
+        return shards.isEmpty() ? null : new SnapshotsFollowed.Doubted(loggedKey, shards);
+    }
+
+    /** For all the deletes of a table's first snapshot, which may be any number. Returns the suspects that are left for tasks. */
+    private Optional<Suspects> logInBatches(
+            List<Deletion> equalities, Function<List<SourceFile>, Optional<Suspects>> indexes) {
+        Map<Long, RoaringBitmap> left = new TreeMap<>();
+        DoubtedDeletes doubts = new DoubtedDeletes();
+        for (List<Deletion> batch :
+                Groups.packed(equalities, deletion -> (double) deletion.file().rows() / IndexedDeletes.MOST_KEYS)) {
+            Suspects found = indexes.apply(added(batch)).orElse(null);
+            if (found == null) {
+                return Optional.empty();
+            }
+            Map<Long, Target> targets = toDoubt(found, batch);
+            log(doubts, found, batch, targets, round.before().snapshots().lastKey());
+            doubts.recorded();
+            found.rows().forEach((id, rows) -> {
+                if (!targets.containsKey(id)) {
+                    left.computeIfAbsent(id, _ -> new RoaringBitmap()).or(rows);
+                }
+            });
+        }
+        return Optional.of(new Suspects(left, null));
+    }
+
+    /** A file that gets a new vector anyway must have all its deletes there. */
+    private Map<Long, Target> toDoubt(Suspects found, List<Deletion> equalities) {
+        if (!(found.hashed() instanceof Suspects.Hashed hashed
+                && (loggedKey.isEmpty() || loggedKey.equals(hashed.columns()))
+                && DoubtedDeletes.canLog(job.snapshot(), hashed.columns(), added(equalities)))) {
+            return Map.of();
+        }
+        return found.rows().keySet().stream()
+                .filter(id -> !byPosition.containsKey(id)
+                        && !scanned.contains(id)
+                        && !hashed.debt().contains(id))
+                .collect(Collectors.toMap(id -> id, id -> round.target(id, null)));
+    }
+
+    private void log(
+            DoubtedDeletes doubts,
+            Suspects found,
+            List<Deletion> deletions,
+            Map<Long, Target> targets,
+            long firstInstant) {
+        if (!targets.isEmpty() && found.hashed() instanceof Suspects.Hashed hashed) {
+            loggedKey = hashed.columns();
+            doubts.log(
+                    hashed,
+                    deletions.stream().filter(DeleteSearch::isAddedEquality).toList(),
+                    targets,
+                    rule,
+                    round.before().files().nextId(),
+                    firstInstant,
+                    log);
+        }
     }
 
     /** The files of the latest instant that may have some. */

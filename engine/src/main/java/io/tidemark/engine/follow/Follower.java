@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,11 +49,20 @@ public final class Follower {
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
 
+    /** Those who follow a large table ask for its indexes next. */
+    private static final Duration WAIT_FOR_A_BUILD = Duration.ofSeconds(20);
+
+    private static final Duration SHORT_LAG = Duration.ofSeconds(3);
+    private static final int MOST_RUNS_BEFORE_READY = 6;
+
     /** A snapshot that could not be followed. Trying again may mean reading the whole list of files, so it is paced. */
     private record Stuck(long snapshotId, TidemarkException error, long sinceNanos, Duration cost) {}
 
+    /** @param whole false while the table lacks its first deletes */
+    private record Reached(SourceHead head, boolean whole) {}
+
     private final Term term;
-    private final SharedRuns<SourceHead> runs;
+    private final SharedRuns<Reached> runs;
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
     private final FileRoom room;
@@ -62,6 +72,12 @@ public final class Follower {
     private boolean retyped;
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
+    private volatile boolean firstDeletesWanted;
+    private volatile boolean newBeginningWanted;
+    private long takenInNanos;
+    /** It has waited for an index, and no run has been short since. */
+    private volatile boolean hasBacklog;
+
     private volatile SourceComparison.@Nullable Findings toMend;
 
     public Follower(Term term, FileRoom room) {
@@ -71,12 +87,14 @@ public final class Follower {
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
+        this.takenInNanos = caughtUpNanos;
     }
 
     /** Does nothing for a table of our own. */
     public void start() {
         if (term.state().following() != null && started.compareAndSet(false, true)) {
             term.lostFiles().explainWith(this::expireIfRemoved);
+            term.backfills().followWith(this::workOffBacklog);
             term.lifetime()
                     .repeatWhile(
                             () -> !term.state().header().dropped(),
@@ -88,9 +106,12 @@ public final class Follower {
 
     /** A read never waits for an index, since it asks for a run of its own. */
     private void poll() {
-        if (!(mirror instanceof Mirror known
+        if (!Following.lacksDeletes(term.state())
+                && mirror instanceof Mirror known
                 && known.gainsByWaiting()
-                && lag().compareTo(LONGEST_WAIT_FOR_AN_INDEX) < 0)) {
+                && lag().compareTo(LONGEST_WAIT_FOR_AN_INDEX) < 0) {
+            hasBacklog = true;
+        } else {
             term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
         }
     }
@@ -106,10 +127,45 @@ public final class Follower {
      * command that is {@code unavailable} would be repeated and lose its reason.
      */
     public SourceHead catchUp(Duration patience) {
+        long startNanos = term.scheduler().nanoTime();
+        firstDeletesWanted = true;
+        while (true) {
+
+            Reached reached = awaitRun(patience.minus(term.scheduler().since(startNanos)));
+            if (reached.whole) {
+                return reached.head;
+            }
+            if (term.scheduler().since(startNanos).compareTo(patience) > 0) {
+                throw ErrorCode.REFUSED.error(behind("its source's deletes wait for an index that is being built"));
+            }
+            term.awaitCondition(POLL_INTERVAL, () -> !awaitsIndex());
+        }
+    }
+
+    /** Returns once the table has a snapshot's files, and so can be indexed. */
+    public void takeIn(Duration patience) {
+        awaitRun(patience);
+    }
+
+    /** An index is of no use while reads wait for what has piled up during its build. */
+    private void workOffBacklog() {
+        term.lifetime().attempt("Catching up with " + following().source(), () -> {
+            for (int i = 0; i < MOST_RUNS_BEFORE_READY && (hasBacklog || Following.lacksDeletes(term.state())); i++) {
+                catchUp(LONGEST_WAIT_FOR_AN_INDEX);
+            }
+        });
+    }
+
+    private boolean awaitsIndex() {
+        return following().unappliedKey() instanceof List<Integer> key
+                && IndexedDeletes.willServe(term.state(), Set.of(key));
+    }
+
+    private Reached awaitRun(Duration patience) {
         Scheduler scheduler = term.scheduler();
         long startNanos = scheduler.nanoTime();
         long workedNanos = startNanos;
-        CompletableFuture<SourceHead> run = runs.next();
+        CompletableFuture<Reached> run = runs.next();
         while (!scheduler.awaitDone(run, POLL_INTERVAL) && term.lifetime().alive()) {
             workedNanos = term.board().slots() > 0 ? scheduler.nanoTime() : workedNanos;
             if (scheduler.since(startNanos).compareTo(patience) > 0
@@ -135,7 +191,8 @@ public final class Follower {
         if (term.confirmedState().retainedLives(location).findAny().isEmpty()) {
             return;
         }
-        SourceHead head = catchUp(PATIENCE);
+        newBeginningWanted = Following.lacksDeletes(term.state());
+        SourceHead head = awaitRun(newBeginningWanted ? LONGEST_WAIT_FOR_AN_INDEX : PATIENCE).head;
         TableState state = term.state();
         long removal = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
         if (removal != DataFile.NOT_REMOVED
@@ -198,14 +255,21 @@ public final class Follower {
                 .max();
     }
 
-    private SourceHead run() {
+    private Reached run() {
         long startNanos = term.scheduler().nanoTime();
         try {
             SourceHead head = reachCurrent();
-            caughtUpNanos = startNanos;
             report(null);
+            if (Following.lacksDeletes(term.state())) {
+                hasBacklog = true;
+                return new Reached(head, false);
+            }
+            caughtUpNanos = startNanos;
+            if (lag().compareTo(SHORT_LAG) < 0) {
+                hasBacklog = false;
+            }
             checks.startIfDue(head);
-            return head;
+            return new Reached(head, true);
         } catch (TidemarkException e) {
             if (!term.lifetime().alive()) {
                 throw Term.ended();
@@ -284,6 +348,20 @@ public final class Follower {
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);
             term.record(new SourceCompared(term.state().instant()));
+        }
+        if (following().position() == null || (newBeginningWanted && Following.lacksDeletes(term.state()))) {
+            newBeginningWanted = false;
+            mirror.takeIn(head);
+            takenInNanos = term.scheduler().nanoTime();
+        }
+        if (following().unappliedKey() instanceof List<Integer> key) {
+            boolean due = firstDeletesWanted
+                    || IndexedDeletes.canServe(term.state(), Set.of(key))
+                    || term.scheduler().since(takenInNanos).compareTo(WAIT_FOR_A_BUILD) > 0;
+            if (!due || awaitsIndex()) {
+                return;
+            }
+            mirror.applyFirstDeletes(head);
         }
         mirror.reach(head);
         if (!following().spelled() && isAtLevel4(term.state())) {

@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
@@ -51,7 +52,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class IndexedDeletes implements TableSource {
     /** These bound what the sequencer's server holds. Beyond them, workers scan. */
-    private static final long MOST_KEYS = 1 << 20;
+    static final long MOST_KEYS = 1 << 20;
 
     private static final int MOST_ROWS_PER_KEY = 4;
     /** Entries include a key's dead versions, and a few keys may have very many. */
@@ -86,18 +87,25 @@ final class IndexedDeletes implements TableSource {
         return steps.size();
     }
 
-    /** Whether a ready index has the columns of these equality deletes. */
+    /** Whether an index that has all its entries has the columns of these equality deletes. */
     boolean canServe(List<SourceFile> deletes) {
-        return serving(term.state(), deletes).findAny().isPresent();
+        return canServe(term.state(), keysOf(deletes));
     }
 
-    /** Whether an index that will serve them is being built at full speed. */
-    static boolean willServe(TableState state, List<SourceFile> deletes) {
-        return !deletes.isEmpty()
+    /** @param keys the ids of each delete file's columns */
+    static boolean canServe(TableState state, Set<List<Integer>> keys) {
+        return serving(state, keys).findAny().isPresent();
+    }
+
+    /** Whether none can yet, and one that will is being built at full speed. */
+    static boolean willServe(TableState state, Set<List<Integer>> keys) {
+        return !canServe(state, keys)
                 && state.indexes().values().stream()
-                        .anyMatch(index -> index.building()
-                                && index.maxRowsPerSecond() == 0
-                                && deletes.stream().allMatch(file -> covers(file, index)));
+                        .anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0 && covers(keys, index));
+    }
+
+    static Set<List<Integer>> keysOf(List<SourceFile> deletes) {
+        return deletes.stream().map(SourceFile::equalityIds).collect(Collectors.toSet());
     }
 
     /** Empty if no index narrows them down. */
@@ -105,9 +113,9 @@ final class IndexedDeletes implements TableSource {
         if (keysIn(deletes) > MOST_KEYS) {
             return Optional.empty();
         }
-        for (Index index : serving(job.snapshot(), deletes).toList()) {
+        for (Index index : serving(job.snapshot(), keysOf(deletes)).toList()) {
             List<Column> columns = index.spec().terms().leadingColumns();
-            Optional<Suspects> found = index.spec().layout() == Layout.HASH && Follower.isAtLevel4(job.snapshot())
+            Optional<Suspects> found = canProbe(job.snapshot(), index)
                     ? probe(job, index, digest(layout, deletes, columns))
                     : lookUp(
                             index,
@@ -137,19 +145,28 @@ final class IndexedDeletes implements TableSource {
     }
 
     /** The best first. */
-    private static Stream<Index> serving(TableState state, List<SourceFile> deletes) {
+    private static Stream<Index> serving(TableState state, Set<List<Integer>> keys) {
         return state.indexes().values().stream()
-                .filter(index ->
-                        index.ready() && !deletes.isEmpty() && deletes.stream().allMatch(file -> covers(file, index)))
+                .filter(index -> (index.ready() || canProbe(state, index)) && covers(keys, index))
                 .sorted(Comparator.<Index>comparingInt(
                                 index -> -index.spec().terms().size())
                         .thenComparing(index -> index.spec().layout() != Layout.HASH));
     }
 
-    private static boolean covers(SourceFile deletes, Index index) {
+    private static boolean canProbe(TableState state, Index index) {
+        return index.spec().layout() == Layout.HASH
+                && Follower.isAtLevel4(state)
+                && index.maintained()
+                && index.backfill().finished();
+    }
+
+    private static boolean covers(Set<List<Integer>> keys, Index index) {
         IndexTerms terms = index.spec().terms();
         return terms.leadingColumns().size() == terms.size()
-                && terms.leadingColumns().stream().map(Column::id).allMatch(deletes.equalityIds()::contains);
+                && !keys.isEmpty()
+                && keys.stream()
+                        .allMatch(key ->
+                                terms.leadingColumns().stream().map(Column::id).allMatch(key::contains));
     }
 
     private DigestRows digest(String layout, List<SourceFile> deletes, List<Column> columns) {

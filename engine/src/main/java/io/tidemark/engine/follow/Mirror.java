@@ -16,6 +16,7 @@ import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class Mirror {
 
     static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
+    private static final int TASKS_WORTH_AN_INDEX = 4;
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
@@ -62,8 +64,11 @@ final class Mirror {
     /** It has passed over a snapshot, and not followed one by its changes since. The oldest is then likely to expire too. */
     private boolean outrun;
 
-    /** The equality deletes of the last round that had any, if they took several tasks with no index. */
-    private volatile List<SourceFile> costlyDeletes = List.of();
+    /** The columns of the equality deletes in the last round that had any, if they took several tasks with no index. */
+    private volatile Set<List<Integer>> costlyKeys = Set.of();
+
+    /** Whether a comparison may leave its deletes for later. */
+    private boolean mayDefer;
 
     private String layoutOfFooters = "";
     private @Nullable LiveFiles live;
@@ -81,11 +86,7 @@ final class Mirror {
 
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
     void reach(SourceHead head) {
-        SourceSnapshot position = position();
-        if (position == null) {
-            reconcile(head, Lineage.current(head));
-            return;
-        }
+        SourceSnapshot position = Objects.requireNonNull(position());
         long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
         List<Turn> pending = new ArrayList<>(new Lineage(head, position, sinceMillis).pending());
         // What changed says nothing of files that have moved, or that are now read by other rules.
@@ -119,7 +120,36 @@ final class Mirror {
 
     /** Whether the next round would read the key columns again, while an index is being built that spares it that. */
     boolean gainsByWaiting() {
-        return IndexedDeletes.willServe(term.state(), costlyDeletes);
+        return IndexedDeletes.willServe(term.state(), costlyKeys);
+    }
+
+    boolean hasCostlyDeletes() {
+        return !costlyKeys.isEmpty();
+    }
+
+    /**
+     * Takes the current snapshot in. If its equality deletes would cost a long read of the key columns, it leaves them out, since
+     * the build of an index is about to read those too.
+     */
+    void takeIn(SourceHead head) {
+        mayDefer = Follower.isAtLevel4(term.state());
+        try {
+            reconcile(head, Lineage.current(head));
+        } finally {
+            mayDefer = false;
+        }
+    }
+
+    /** Brings what {@link #takeIn} left out, or begins again at the current snapshot if the source no longer has that. */
+    void applyFirstDeletes(SourceHead head) {
+        Snapshot first = term.state().snapshots().lastEntry().getValue();
+        if (first.id() != head.current().id()
+                && head.find(first.id()).orElse(null) instanceof SourceSnapshot taken
+                && passing.tryFirst(taken.id(), () -> reconcile(head, new Turn(taken, first.timeMillis(), false)))
+                        .isEmpty()) {
+            return;
+        }
+        reconcile(head, Lineage.current(head));
     }
 
     /** For a table that has reached the current snapshot. */
@@ -336,7 +366,7 @@ final class Mirror {
         if (round.deletions().isEmpty()
                 && !(complete
                         && DeleteSearch.withDeadRows(round.before()).findAny().isPresent())) {
-            record(round, null);
+            record(round, round.change(null));
             return true;
         }
         List<SourceFile> equalities = DeleteSearch.added(round.deletions());
@@ -347,12 +377,24 @@ final class Mirror {
             List<DeleteSearch.Share> shares =
                     search.divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
             if (!equalities.isEmpty()) {
-                costlyDeletes = shares.size() > 1 && !indexedDeletes.canServe(equalities)
-                        ? List.of(equalities.getLast())
-                        : List.of();
+                costlyKeys = shares.size() > 1 && !indexedDeletes.canServe(equalities)
+                        ? IndexedDeletes.keysOf(equalities)
+                        : Set.of();
             }
-            long firstInstant =
-                    Math.ceilDiv(term.state().instant() + lead * Math.max(1, shares.size()), FIRST_LEAD) * FIRST_LEAD;
+            if (mayDefer
+                    && !equalities.isEmpty()
+                    && costlyKeys.size() == 1
+                    && shares.stream()
+                                    .flatMap(share -> share.targets().stream())
+                                    .mapToLong(DeleteSearch::rowsToRead)
+                                    .sum()
+                            > TASKS_WORTH_AN_INDEX * term.settings().taskRows()) {
+                record(round, round.withoutDeletes(equalities.getFirst().equalityIds()));
+                return true;
+            }
+            long firstInstant = round.onlyBringsDeletes()
+                    ? round.before().snapshots().lastKey()
+                    : Math.ceilDiv(term.state().instant() + lead * Math.max(1, shares.size()), FIRST_LEAD) * FIRST_LEAD;
             List<FindDeletes> tasks = shares.stream()
                     .map(share -> new FindDeletes(
                             layoutOf(head),
@@ -384,9 +426,10 @@ final class Mirror {
             try {
                 record(
                         round,
-                        vectors.isEmpty() && doubted == null
-                                ? null
-                                : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors, doubted));
+                        round.change(
+                                vectors.isEmpty() && doubted == null
+                                        ? null
+                                        : new SnapshotsFollowed.Vectors(job.pin(), firstInstant, vectors, doubted)));
                 doubts.recorded();
             } catch (TidemarkException e) {
                 if (term.state().instant() >= firstInstant) {
@@ -432,8 +475,8 @@ final class Mirror {
                         .forEach(footer -> footers.put(files.next().key(), footer)));
     }
 
-    private void record(Round round, SnapshotsFollowed.@Nullable Vectors vectors) {
-        term.record(round.change(vectors));
+    private void record(Round round, SnapshotsFollowed change) {
+        term.record(change);
         live = round.live();
         footers.clear();
     }

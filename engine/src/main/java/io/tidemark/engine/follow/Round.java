@@ -6,6 +6,7 @@ import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -77,7 +78,20 @@ final class Round {
     }
 
     SnapshotsFollowed change(SnapshotsFollowed.@Nullable Vectors vectors) {
-        return new SnapshotsFollowed(steps, vectors);
+        return new SnapshotsFollowed(onlyBringsDeletes() ? List.of() : steps, vectors);
+    }
+
+    SnapshotsFollowed withoutDeletes(List<Integer> key) {
+        return new SnapshotsFollowed(steps, null, key);
+    }
+
+    /** Whether it completes the instant that the table has, and so needs none of its own. */
+    boolean onlyBringsDeletes() {
+        return Following.lacksDeletes(before)
+                && before.snapshots().lastEntry().getValue().id()
+                        == steps.getLast().snapshot().id()
+                && newcomers.isEmpty()
+                && removedIn.isEmpty();
     }
 
     TableState before() {

@@ -16,6 +16,7 @@ import io.tidemark.engine.task.Task;
     @JsonSubTypes.Type(InspectFiles.class),
     @JsonSubTypes.Type(ListTargets.class),
     @JsonSubTypes.Type(ReadDeletedKeys.class),
+    @JsonSubTypes.Type(DigestDeletedKeys.class),
     @JsonSubTypes.Type(FindDeletes.class)
 })
 public interface SourceTask<R> extends Task<R> {

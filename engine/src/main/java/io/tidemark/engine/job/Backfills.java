@@ -10,6 +10,17 @@ public final class Backfills {
     private final Set<Job> open = new LinkedHashSet<>();
     private final Set<Long> halted = new HashSet<>();
 
+    private volatile Runnable sequel = () -> {};
+
+    /** For work that has waited for an index's entries, and that the index must wait for before it is ready. */
+    public void followWith(Runnable work) {
+        sequel = work;
+    }
+
+    public void runSequel() {
+        sequel.run();
+    }
+
     /** Runs a step while no job of the build can record anything. The build then goes on from its durable progress. */
     public void whileHalted(Term term, long indexId, Runnable step) {
         term.awaitCondition(() -> halt(indexId));

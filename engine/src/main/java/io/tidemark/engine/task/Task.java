@@ -17,7 +17,6 @@ import io.tidemark.engine.deletion.KillMatches;
 import io.tidemark.engine.folding.FoldDeletes;
 import io.tidemark.engine.folding.MergeDeletes;
 import io.tidemark.engine.follow.CountDeadRows;
-import io.tidemark.engine.follow.DigestDeletedKeys;
 import io.tidemark.engine.follow.ProbeDeletedKeys;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
@@ -42,7 +41,6 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(IndexRows.class),
     @JsonSubTypes.Type(SourceTask.class),
     @JsonSubTypes.Type(ProbeDeletedKeys.class),
-    @JsonSubTypes.Type(DigestDeletedKeys.class),
     @JsonSubTypes.Type(CountDeadRows.class),
     @JsonSubTypes.Type(MergeRange.class),
     @JsonSubTypes.Type(IndexGaps.class),

@@ -36,6 +36,7 @@ import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashSet;
@@ -68,6 +69,10 @@ final class Auditor implements TableSource {
     /** Checks what the record could have changed, at the latest instant or at a random retained one. */
     void afterRecord(Change change, TableState after) {
         state = after;
+        // Nothing can be read yet. Clients check that.
+        if (Following.lacksDeletes(after)) {
+            return;
+        }
         switch (change) {
             case Committed _ -> audit(after.instant());
             case RowsDeleted _ -> {
@@ -76,7 +81,7 @@ final class Auditor implements TableSource {
             }
             case SnapshotsFollowed followed ->
                 after.snapshots().descendingKeySet().stream()
-                        .limit(followed.steps().size())
+                        .limit(Math.max(1, followed.steps().size()))
                         .forEach(this::audit);
             case Compacted _, VectorsGrown _, DeletesLogged _, DeletesMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered

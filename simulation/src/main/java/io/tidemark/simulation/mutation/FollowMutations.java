@@ -129,6 +129,16 @@ final class FollowMutations {
                             "&& rule.applies(earlier.deletes, target.file().source().location(), target.provenance())",
                             "")),
             new Mutation(
+                    "follow-first-deletes",
+                    "A table is not read before it has its first snapshot's deletes",
+                    "Read it",
+                    new Edit("TableState", "Following.lacksDeletes(this)", "false")),
+            new Mutation(
+                    "follow-new-beginning",
+                    "Instants that never got their deletes expire",
+                    "Keep them",
+                    new Edit("SnapshotsFollowed", "isEmpty() || Following.lacksDeletes(draft.before)", "isEmpty()")),
+            new Mutation(
                     "follow-lost-file",
                     "A file that the source has expired fails no build",
                     "Take it for damage",

@@ -12,6 +12,8 @@ import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,10 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a source's equality deletes cost in reads of its data files. */
 class FollowedUpsertsTest {
@@ -88,7 +93,42 @@ class FollowedUpsertsTest {
         });
     }
 
+    @Test
+    void aTakeInLeavesTheKeysForTheBuildToRead() {
+        tell(this::upsertOneRow, (story, _) -> {
+            long takenIn = story.state().instant();
+            assertThat(Following.lacksDeletes(story.state())).isTrue();
+            story.build(Layout.HASH, "id");
+
+            assertThat(loggedDeletes(story)).isEqualTo(1);
+            assertThat(story.state().retainedFiles(FileTrait.WITH_VECTOR)).isEmpty();
+            assertThat(story.equalToAt(takenIn, "id", "p0")).hasSize(1);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withNoBuildTheFirstDeletesComeSoonAndAtOnceForARead(boolean read) {
+        tell(this::upsertOneRow, (story, _) -> {
+            if (read) {
+                story.client.execute(new FollowCommand.CatchUp());
+            } else {
+                story.client.process().sleep(Duration.ofSeconds(30));
+            }
+            assertThat(Following.lacksDeletes(story.state())).isFalse();
+            assertThat(story.state()
+                            .retainedFiles()
+                            .mapToInt(DataFile::deadRows)
+                            .sum())
+                    .isEqualTo(1);
+        });
+    }
+
     private void tell(BiConsumer<Story, SourceWriter> script) {
+        tell(_ -> {}, script);
+    }
+
+    private void tell(Consumer<SourceWriter> beforeFollowing, BiConsumer<Story, SourceWriter> script) {
         Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, SMALL_TASKS, story -> {
             SourceWriter writer = new SourceWriter(
                     story.cluster.source(),
@@ -98,6 +138,7 @@ class FollowedUpsertsTest {
                             .toList());
             story.cluster.oracle().follow(story.cluster.source());
             IntStream.range(0, FILES).forEach(_ -> writer.appendForNow());
+            beforeFollowing.accept(writer);
             story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
             script.accept(story, writer);
         });

@@ -24,9 +24,18 @@ import org.pcollections.TreePMap;
  * Some snapshots of the source, each of which becomes an instant. Their deletes were stamped before this record had its
  * place, so it names its own first instant, and the timeline skips ahead to that.
  *
+ * @param steps none if it only brings the deletes that the last record left out
  * @param vectors null if no row has died
+ * @param unappliedKey see {@link Following}
  */
-public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) implements Change {
+public record SnapshotsFollowed(
+        List<Step> steps,
+        @Nullable Vectors vectors,
+        @Since(4) @Nullable List<Integer> unappliedKey) implements Change {
+    public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
+        this(steps, vectors, null);
+    }
+
     /**
      * @param sinceMillis when the snapshot became the current one
      * @param added they get the table's next file ids, in this order
@@ -54,9 +63,13 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
     @Override
     public Verdict decide(TableState state) {
 
+        Checks.require(
+                !steps.isEmpty() || Following.lacksDeletes(state), "An instant that could be read never changes");
         if (vectors != null) {
             Checks.pin(state, vectors.pin);
-            Checks.require(state.instant() < vectors.firstInstant, "The instants of these snapshots have passed");
+            Checks.require(
+                    steps.isEmpty() || state.instant() < vectors.firstInstant,
+                    "The instants of these snapshots have passed");
         }
         return Verdict.RECORD;
     }
@@ -68,8 +81,9 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
             draft.skipTo(first + i);
             apply(draft, steps.get(i));
         }
-        if (draft.before.snapshots().isEmpty()) {
-            // The source was not empty at the instants before.
+        draft.following = Objects.requireNonNull(draft.following).withUnappliedKey(unappliedKey);
+        if (!steps.isEmpty() && (draft.before.snapshots().isEmpty() || Following.lacksDeletes(draft.before))) {
+            // The instants before do not have the source's rows.
             draft.horizon = first;
         }
         if (vectors != null) {
@@ -88,7 +102,7 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
 
     private static void log(Draft draft, Doubted doubted) {
         DeleteLog log = draft.tail.log();
-        if (log.sourceKey() == null) {
+        if (log.sourceKey() == null && !Following.lacksDeletes(draft.before)) {
             // Until now every delete has gone straight into a vector.
             draft.tail = draft.tail.folded(
                     draft.before.instant(), draft.before.files().nextId());
@@ -103,7 +117,8 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
                 doubted.key));
     }
 
-    private static void apply(Draft draft, Step step) {
+    private void apply(Draft draft, Step step) {
+        long foldedThrough = unappliedKey == null ? draft.instant : draft.instant - 1;
         Following following = Objects.requireNonNull(draft.following);
         TreePMap<Long, Provenance> provenances = following.provenances().minusAll(step.removed);
         step.removed.forEach(id -> draft.files = draft.files.remove(id, draft.instant));
@@ -111,7 +126,7 @@ public record SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) imp
             long id = draft.files.nextId();
             provenances = provenances.plus(id, added.provenance);
             draft.addFile(
-                    new DataFile(id, added.source, draft.instant, 0, DataFile.NOT_REMOVED, draft.instant, null),
+                    new DataFile(id, added.source, draft.instant, 0, DataFile.NOT_REMOVED, foldedThrough, null),
                     Map.of());
         }
         SourceSnapshot snapshot = step.snapshot;

@@ -21,6 +21,7 @@ import org.pcollections.TreePMap;
  * @param spelled whether the provenances have their spellings
  * @param comparedAt the instant of the last comparison with the source, or 0 while the earlier snapshots are in doubt
  * @param reusedNames the columns whose name, or that of a field in them, meant another one in some snapshots
+ * @param unappliedKey while the table has its first files and not yet their deletes, the ids of the equality deletes' columns
  */
 public record Following(
         SourceName source,
@@ -31,7 +32,8 @@ public record Following(
         @Since(4) boolean spelled,
         @Since(4) long comparedAt,
         @Since(4) @Nullable Map<String, Reuse> reusedNames,
-        @Since(4) @Nullable Notes notes) {
+        @Since(4) @Nullable Notes notes,
+        @Since(4) @Nullable List<Integer> unappliedKey) {
     private static final int WIDEST_PRECISION = 38;
 
     /**
@@ -59,7 +61,7 @@ public record Following(
     }
 
     public Following(SourceName source, String uuid) {
-        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null);
+        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null, null);
     }
 
     public void checkSameSource(String foundUuid) {
@@ -78,15 +80,28 @@ public record Following(
     }
 
     public Following withNotes(Notes changed) {
-        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, changed);
+        return new Following(
+                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, changed, unappliedKey);
+    }
+
+    public Following withUnappliedKey(@Nullable List<Integer> key) {
+        return new Following(
+                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, notes, key);
+    }
+
+    /** Such a table can be indexed, but not read. */
+    public static boolean lacksDeletes(TableState state) {
+        return state.following() instanceof Following following && following.unappliedKey != null;
     }
 
     public Following withProblem(@Nullable String changed) {
-        return new Following(source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames, notes);
+        return new Following(
+                source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames, notes, unappliedKey);
     }
 
     public Following at(SourceSnapshot reached, TreePMap<Long, Provenance> live) {
-        return new Following(source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes);
+        return new Following(
+                source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes, unappliedKey);
     }
 
     public Following withSpellings(Map<Long, Long> spellings) {
@@ -96,15 +111,17 @@ public record Following(
                     file.getKey(),
                     Objects.requireNonNull(all.get(file.getKey())).withSpelling(file.getValue()));
         }
-        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames, notes);
+        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames, notes, unappliedKey);
     }
 
     public Following withComparedAt(long instant) {
-        return new Following(source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes);
+        return new Following(
+                source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes, unappliedKey);
     }
 
     public Following withReusedNames(Map<String, Reuse> names) {
-        return new Following(source, uuid, position, provenances, problem, spelled, comparedAt, names, notes);
+        return new Following(
+                source, uuid, position, provenances, problem, spelled, comparedAt, names, notes, unappliedKey);
     }
 
     public @Nullable Reuse reuseOf(Column column) {

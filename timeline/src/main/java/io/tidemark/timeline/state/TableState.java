@@ -186,6 +186,9 @@ public record TableState(
             throw ErrorCode.EXPIRED.error(
                     "Instant " + at + " has expired: the oldest of table '" + name() + "' is " + horizon);
         }
+        if (Following.lacksDeletes(this)) {
+            throw ErrorCode.UNAVAILABLE.error("Table '" + name() + "' is still taking in its source's deletes");
+        }
         Map.Entry<Long, Event> next = history.higherEntry(at);
         if (next != null
                 && next.getValue().kind() == Event.Kind.RESTORE

@@ -91,10 +91,12 @@ public final class SourceView {
 
     private Optional<Long> findInstant(long snapshotId) {
         Predicate<Snapshot> wanted = snapshot -> snapshot.id() == snapshotId && snapshotId != SourceSnapshot.NO_ID;
-        return lastInstant(wanted).or(() -> {
-            catchUp();
-            return lastInstant(wanted);
-        });
+        return lastInstant(wanted)
+                .filter(_ -> !Following.lacksDeletes(table.known()))
+                .or(() -> {
+                    catchUp();
+                    return lastInstant(wanted);
+                });
     }
 
     /** A retained instant that holds what was current at a time, by the source's clocks. */
