@@ -29,6 +29,9 @@ final class DeleteMatcher {
     /** Further equality deletes take another pass over the data files. A key takes about 150 bytes here. */
     private static final double KEYS_PER_PASS = 1 << 20;
 
+    /** An upsert usually brings deletes by key and by position. */
+    private static final int KINDS_AT_ONCE = 2;
+
     private final NodeContext node;
     private final SourceReader source;
     private final List<Target> targets;
@@ -48,13 +51,15 @@ final class DeleteMatcher {
         Map<List<Integer>, List<Deletion>> byColumns = deletions.stream()
                 .collect(Collectors.groupingBy(
                         deletion -> deletion.file().equalityIds(), LinkedHashMap::new, Collectors.toList()));
-        byColumns.forEach((ids, group) -> {
+        node.scheduler().map(List.copyOf(byColumns.values()), KINDS_AT_ONCE, group -> {
+            List<Integer> ids = group.getFirst().file().equalityIds();
             if (ids.isEmpty()) {
                 matchPositions(group);
             } else {
                 Groups.packed(group, deletion -> deletion.file().rows() / KEYS_PER_PASS)
                         .forEach(pass -> matchKeys(source.columns(ids), pass));
             }
+            return ids;
         });
         return found;
     }
@@ -74,9 +79,13 @@ final class DeleteMatcher {
                                 .filter(target -> applies.test(deletion, targets.get(target)))
                                 // As Iceberg's readers do, this ignores a position that the file does not have.
                                 .forEach(target -> found.get(target)
-                                        .of(deletion)
-                                        .or(positions.selectRange(
-                                                0, targets.get(target).file().rows()))));
+                                        .add(
+                                                deletion,
+                                                positions.selectRange(
+                                                        0,
+                                                        targets.get(target)
+                                                                .file()
+                                                                .rows()))));
             }
         }
     }
@@ -114,7 +123,7 @@ final class DeleteMatcher {
                 }
                 for (Deletion deletion : byKey.getOrDefault(ByteBuffer.wrap(bytes, start, end - start), List.of())) {
                     if (applies.test(deletion, target)) {
-                        found.get(i).of(deletion).add(position);
+                        found.get(i).add(deletion, position);
                     }
                 }
             });

@@ -6,7 +6,6 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.DeleteRule;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.format.vector.DeleteLogWriter;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
@@ -114,11 +113,15 @@ final class DeleteSearch {
                 .toList();
     }
 
-    /** After {@link #divide}, writes the deletes that it has left to no task. */
-    SnapshotsFollowed.@Nullable Doubted logDoubts(DoubtedDeletes doubts, long firstInstant) {
+    /** After {@link #divide}, for the deletes that it has left to no task. */
+    void logDoubts(DoubtedDeletes doubts, long firstInstant) {
         log(doubts, suspects, round.deletions(), doubted, firstInstant);
-        List<DeleteLogShard> shards = log.finish();
-        return shards.isEmpty() ? null : new SnapshotsFollowed.Doubted(loggedKey, shards);
+    }
+
+    Optional<SnapshotsFollowed.Doubted> storeDoubts() {
+        return Optional.of(log.finish())
+                .filter(shards -> !shards.isEmpty())
+                .map(shards -> new SnapshotsFollowed.Doubted(loggedKey, shards));
     }
 
     /** For all the deletes of a table's first snapshot, which may be any number. Returns the suspects that are left for tasks. */

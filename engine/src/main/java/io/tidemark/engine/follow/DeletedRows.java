@@ -10,7 +10,15 @@ final class DeletedRows {
     private final Map<Integer, RoaringBitmap> killed = new TreeMap<>();
     private final Map<Integer, RoaringBitmap> released = new TreeMap<>();
 
-    synchronized RoaringBitmap of(Deletion deletion) {
+    synchronized void add(Deletion deletion, int position) {
+        of(deletion).add(position);
+    }
+
+    synchronized void add(Deletion deletion, RoaringBitmap positions) {
+        of(deletion).or(positions);
+    }
+
+    private RoaringBitmap of(Deletion deletion) {
         return (deletion.role() == Deletion.Role.REMOVED ? released : killed)
                 .computeIfAbsent(deletion.step(), _ -> new RoaringBitmap());
     }

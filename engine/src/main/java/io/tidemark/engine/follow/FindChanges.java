@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public record FindChanges(String layout, List<SourceSnapshot> snapshots)
         implements SourceTask<FindChanges.Differences> {
     private static final int MOST_ENTRIES = 20_000;
-    private static final int PARALLEL_STEPS = 8;
+    private static final int PARALLEL_STEPS = 16;
 
     /** One for each snapshot after the first, up to the one that would make this task too large. */
     public record Differences(List<Difference> list) {}

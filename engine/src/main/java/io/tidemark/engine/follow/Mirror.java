@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,12 +43,12 @@ import org.slf4j.LoggerFactory;
 /** Brings a table to one of its source's snapshots. One thread at a time uses it. */
 final class Mirror {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
-    private static final int MOST_STEPS = 64;
+    private static final int MOST_STEPS = 128;
     private static final double ENTRIES_PER_TASK = 20_000;
 
     static final int FOOTERS_PER_TASK = 4_000;
     private static final int QUICK_FOOTERS = 256;
-    private static final int TASKS_WORTH_AN_INDEX = 4;
+
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
@@ -64,7 +65,7 @@ final class Mirror {
     /** It has passed over a snapshot, and not followed one by its changes since. The oldest is then likely to expire too. */
     private boolean outrun;
 
-    /** The columns of the equality deletes in the last round that had any, if they took several tasks with no index. */
+    /** The columns of the equality deletes in the last round that had any, if they took a long read with no index. */
     private volatile Set<List<Integer>> costlyKeys = Set.of();
 
     /** Whether a comparison may leave its deletes for later. */
@@ -377,18 +378,11 @@ final class Mirror {
             List<DeleteSearch.Share> shares =
                     search.divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
             if (!equalities.isEmpty()) {
-                costlyKeys = shares.size() > 1 && !indexedDeletes.canServe(equalities)
+                costlyKeys = rowsToRead(shares) > fewRows() && !indexedDeletes.canServe(equalities)
                         ? IndexedDeletes.keysOf(equalities)
                         : Set.of();
             }
-            if (mayDefer
-                    && !equalities.isEmpty()
-                    && costlyKeys.size() == 1
-                    && shares.stream()
-                                    .flatMap(share -> share.targets().stream())
-                                    .mapToLong(DeleteSearch::rowsToRead)
-                                    .sum()
-                            > TASKS_WORTH_AN_INDEX * term.settings().taskRows()) {
+            if (mayDefer && !equalities.isEmpty() && costlyKeys.size() == 1) {
                 record(round, round.withoutDeletes(equalities.getFirst().equalityIds()));
                 return true;
             }
@@ -407,7 +401,9 @@ final class Mirror {
                                     job.snapshot(),
                                     share.targets().stream().map(Target::file).toList())))
                     .toList();
-            SnapshotsFollowed.Doubted doubted = search.logDoubts(doubts, firstInstant);
+            search.logDoubts(doubts, firstInstant);
+            CompletableFuture<Optional<SnapshotsFollowed.Doubted>> storing =
+                    term.scheduler().fork(search::storeDoubts);
             // A scan that began during a build has had few slots, and most of it is still to come.
             BooleanSupplier overtaken =
                     () -> unindexed && shares.size() > term.board().slots() && indexedDeletes.canServe(equalities);
@@ -423,6 +419,7 @@ final class Mirror {
                 deletes.revived().forEach(id -> renewed.put(id, round.renew(id)));
                 deletes.vectors().forEach((id, vector) -> vectors.put(renewed.getOrDefault(id, id), vector));
             }
+            SnapshotsFollowed.Doubted doubted = term.scheduler().await(storing).orElse(null);
             try {
                 record(
                         round,
@@ -442,16 +439,23 @@ final class Mirror {
     }
 
     private boolean small(List<DeleteSearch.Share> shares) {
-        long most = 2 * term.settings().smallRunRows();
         return shares.size() == 1
-                && shares.getFirst().targets().stream()
-                                .mapToLong(DeleteSearch::rowsToRead)
-                                .sum()
-                        <= most
+                && rowsToRead(shares) <= fewRows()
                 && shares.getFirst().deletions().stream()
                                 .mapToLong(deletion -> deletion.file().rows())
                                 .sum()
-                        <= most;
+                        <= fewRows();
+    }
+
+    private static long rowsToRead(List<DeleteSearch.Share> shares) {
+        return shares.stream()
+                .flatMap(share -> share.targets().stream())
+                .mapToLong(DeleteSearch::rowsToRead)
+                .sum();
+    }
+
+    private long fewRows() {
+        return 2 * term.settings().smallRunRows();
     }
 
     private void inspect(SourceHead head, Stream<SourceFile> listed) {

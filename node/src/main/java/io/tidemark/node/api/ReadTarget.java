@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.SourceView;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,8 @@ final class ReadTarget {
         latest = maxLag != null;
         if (maxLag != null) {
             server.source(table).catchUpWithin(maxLag);
+        } else if (Following.lacksDeletes(table)) {
+            server.source(table).catchUp();
         }
         T answer = question.apply(reader);
         chosen = table;

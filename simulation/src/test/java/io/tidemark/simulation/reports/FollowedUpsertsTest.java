@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FollowedUpsertsTest {
     private static final int FILES = 12;
     private static final int ROWS_PER_FILE = 500;
-    private static final Settings SMALL_TASKS = Settings.DEFAULT.with(Map.of("task_rows", "1000"));
+    private static final Settings SMALL_TASKS =
+            Settings.DEFAULT.with(Map.of("task_rows", "1000", "small_run_rows", "500"));
 
     private int nextId;
     private int rowsInAWrite = ROWS_PER_FILE;
