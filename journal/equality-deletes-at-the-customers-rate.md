@@ -22,7 +22,38 @@ A read still starts one. Holding reads until the index is ready would save more,
 
 At the standard rate, on 36 files and the same four cores, the table was 11 s of work behind when the writers stopped. Before, on five cores, it had been 124 s. No lookup failed, but the first took 32 s.
 
+## That was not enough
+
+On 1,200 files and 18 cores the table still fell behind, and its first lookups got `unavailable`. I blamed the scans before the index again. The arithmetic says otherwise.
+About 3% of 60,000 keys a second hit an old file, and confirming one read its row group's key chunk of 540 KB. That is up to 1,800 requests and 1 GB a second, for as long as the table is followed, whatever the cluster's size.
+The benchmark's folder allowed 495 requests a second.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Trust the 48-bit hash | At 30 billion rows one new key in 9,000 has an old row's hash, so four live rows would die each second. | No |
+| Keep 128 bits in the index | 16.5 bytes a row in place of 6.5, in the build, the runs and the workers' copies | Not built: it slows the main job |
+| A side object of digests for each file | 16 bytes a row to write, and still a request for each hit | Not built |
+| Log the hits in doubt, as settling does | A file's keys are read when one row in 256 is in doubt: 2.7 MB for 512 hits, a hundredth of the bytes | Built |
+
+The delete log, its merges and folding needed no change. What did:
+
+- **Two writers of vectors.** Folding and the follower both write whole vectors. A lock would hold the follower for a fold of minutes. Dropping a fold that lost the race could starve a file that gets position deletes in every round.
+  So the follower's vector takes over the file's logged deletes, and a fold that comes later is ignored. No file gets both a vector and doubts in one round.
+- **Readers do not read the key.** On our own tables the record key is fetched with the row. A source may drop or retype its key column, and a row in doubt is nearly always dead, so here the check reads the key alone, before any wide row.
+- **Hot keys.** A followed table's key need not be unique, so a lookup cannot stop at the newest version. But a row whose doubt names the sought key either has that key and is dead, or has another and is not wanted.
+  That fails only if two sought keys share a hash, which the mutation `follow-sought-keys` shows. Each write of a hot key also hit all its dead versions again, so the follower remembers how far its last delete reached.
+- **Covering indexes** promise no read of a data file, and do not hold the source's key. A table with one still confirms each hit at once.
+
+## The take-in read the keys, and the build read them again
+
+I first meant to build the key index inside `follow`. The user's own two builds would then have needed a second pass, and a way to adopt the first index.
+Now `follow` records the files and returns, the table refuses reads, and the deletes come through the index when its backfill ends.
+They are stamped with the instant of the take-in, so that instant can still be read. Going straight to the source's newest snapshot would have been quicker, but would have expired every snapshot of the build.
+The final check waits until the backlog is worked off, or `ready` would have meant a table that cannot answer.
+
+On 160 files, three shared cores and a quarter of the standard rate, in one run, the job read 0.65% of the table, where 36 files had given 1.65%. No lookup failed.
+
 ## What is left
 
-- Of those 4 s, 2.5 go to confirming hits: an old key costs a page of its file. Tables of our own log such a delete in doubt and confirm it on reading. A vector cannot say that.
-- A source that has equality deletes when the following begins costs one read of its key column, which is 0.5% here. With the builds' 0.6% that is over the budget of 1%. Only building the key index within the take-in would share the read.
+- A round is about twenty round trips in turn: 1.6 s with S3's delay, of which 0.7 s went to the new files' own deletes. A fresh read waits for one and a half rounds. Only a read that allows a lag is quick.
+- The comparison with the source in the background reads the key column once for each million deleted keys.
