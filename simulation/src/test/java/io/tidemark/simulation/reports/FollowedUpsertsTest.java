@@ -89,8 +89,9 @@ class FollowedUpsertsTest {
             assertThat(story.state().snapshots().lastKey()).isEqualTo(followed);
 
             build.release();
-            story.await("the snapshot", () -> story.state().snapshots().lastKey() > followed);
-            assertThat(story.state().index("id").ready()).isTrue();
+            story.awaitIndexes();
+            assertThat(story.state().snapshots().lastKey())
+                    .isStrictlyBetween(followed, story.state().index("id").outcome());
         });
     }
 
