@@ -19,7 +19,16 @@ public record JoinedReads(int maxGapBytes, int parallelism) {
 
     private static final int MAX_JOINED_BYTES = 8 << 20;
 
+    private static final int PARALLEL_BULK_READS = 32;
+    private static final int BULK_BYTES_PER_GAP_BYTE = 4;
+
     private record Request(Slice slice, List<Integer> parts) {}
+
+    /** For work that goes through a whole table, whose bytes count too. Only a gap that is small beside the parts is read. */
+    public JoinedReads inBulk(long usualPartBytes) {
+        return new JoinedReads(
+                (int) Math.min(maxGapBytes, usualPartBytes / BULK_BYTES_PER_GAP_BYTE), PARALLEL_BULK_READS);
+    }
 
     /** The bytes of each part, in the order given, as windows on arrays. */
     public List<ByteBuffer> read(ObjectStore store, @Nullable String etag, List<Slice> parts, Scheduler scheduler) {

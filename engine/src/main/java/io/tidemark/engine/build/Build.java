@@ -24,8 +24,12 @@ final class Build {
     private final IndexSpec index;
     private final FinalCheck finalCheck;
     private final BuildFailures failures;
+    private final Passes passes;
+    private final Runnable arrived;
 
-    Build(Term term, IndexSpec index) {
+    Build(Term term, IndexSpec index, Passes passes) {
+        this.passes = passes;
+        this.arrived = passes.expect();
         this.term = term;
         this.index = index;
         this.finalCheck = new FinalCheck(term, index);
@@ -39,7 +43,17 @@ final class Build {
             finalCheck.attempt();
         } catch (TidemarkException e) {
             failures.meet(e);
+        } finally {
+            arrived.run();
         }
+    }
+
+    boolean goesOn() {
+        if (term.state().indexes().get(index.id()) instanceof Index now && now.building()) {
+            return true;
+        }
+        arrived.run();
+        return false;
     }
 
     private Index current() {
@@ -58,9 +72,12 @@ final class Build {
                 while (begun.size() >= 2 + term.board().slots() / SLOTS_PER_SEGMENT) {
                     job.await(begun.remove());
                 }
-                begun.add(job.vital(new SegmentBackfill(term, job, index, pacer).start(segment)));
+                begun.add(job.vital(new SegmentBackfill(term, job, index, pacer, passes).start(segment, arrived)));
             }
+            arrived.run();
             begun.forEach(job::await);
+        } finally {
+            passes.withdraw(index);
         }
     }
 

@@ -15,10 +15,12 @@ public final class Builds {
     private static final Duration PAUSE_BETWEEN_ATTEMPTS = Duration.ofMillis(500);
 
     private final Term term;
+    private final Passes passes;
     private final Set<Long> started = new HashSet<>();
 
     public Builds(Term term) {
         this.term = term;
+        this.passes = new Passes(term);
     }
 
     public void start() {
@@ -27,7 +29,14 @@ public final class Builds {
 
     /** The first locked step. Returns the index's id. */
     public long plan(IndexPlanned plan) {
-        Outcome planned = term.record(plan);
+        Runnable arrived = passes.expect();
+        Outcome planned;
+        try {
+            planned = term.record(plan);
+            startMissing();
+        } finally {
+            arrived.run();
+        }
         if (planned.recorded()) {
             term.record(LockTimed.of(planned.instant(), LockTimed.Step.PLAN, planned.lockTime()));
         }
@@ -39,12 +48,13 @@ public final class Builds {
         started.retainAll(state.indexes().keySet());
         for (Index index : state.indexes().values()) {
             if (index.building() && started.add(index.id())) {
+                Build build = new Build(term, index.spec(), passes);
                 term.lifetime()
                         .repeatWhile(
-                                () -> term.state().indexes().get(index.id()) instanceof Index now && now.building(),
+                                build::goesOn,
                                 "Building index " + index.name() + " of table " + state.name(),
                                 PAUSE_BETWEEN_ATTEMPTS,
-                                new Build(term, index.spec())::run);
+                                build::run);
             }
         }
     }

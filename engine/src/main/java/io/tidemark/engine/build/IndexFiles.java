@@ -1,18 +1,39 @@
 package io.tidemark.engine.build;
 
+import io.tidemark.core.Since;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunUse;
+import io.tidemark.format.run.RunWriter;
 import io.tidemark.store.Slice;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Writes the entries of some files. */
-public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output)
+/**
+ * Writes the entries of some files.
+ *
+ * @param riders other builds that get their entries from the same pass. One that fails is left out of the result.
+ */
+public record IndexFiles(
+        IndexSpec index,
+        List<ParquetSource> files,
+        Purpose purpose,
+        Output output,
+        @Since(Passes.FEATURE_LEVEL) @Nullable List<Rider> riders)
         implements WritingTask<Shards> {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexFiles.class);
+
     /** Counts rows when their task starts, so the excess over a build's rows is what it did twice. */
     public static final String BACKFILL_ROWS = "tidemark.backfill.rows";
 
@@ -28,20 +49,47 @@ public record IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose pur
         LATER_FILES
     }
 
+    @Since(Passes.FEATURE_LEVEL)
+    public record Rider(IndexSpec index, Purpose purpose, Output output) {}
+
+    public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output) {
+        this(index, files, purpose, output, null);
+    }
+
     @Override
     public Shards run(NodeContext node) {
-        if (purpose != Purpose.LATER_FILES) {
+        Map<IndexSpec, Rider> all = new LinkedHashMap<>(Map.of(index, new Rider(index, purpose, output)));
+        Objects.requireNonNullElse(riders, List.<Rider>of()).forEach(rider -> all.put(rider.index, rider));
+        Map<Long, Shards> written = new TreeMap<>();
+        try (RunWriter.Pass pass = node.runWriter().pass(files, List.copyOf(all.keySet()))) {
+            for (IndexSpec next : pass.order()) {
+                try {
+                    written.put(next.id(), write(node, pass, Objects.requireNonNull(all.get(next))));
+                } catch (TidemarkException e) {
+                    if (next.equals(index)) {
+                        throw e;
+                    }
+                    LOG.debug("Index {} leaves a shared pass: {}", next.id(), e.getMessage());
+                }
+            }
+        }
+        Shards own = Objects.requireNonNull(written.remove(index.id()));
+        return new Shards(own.list(), own.keeper(), written.isEmpty() ? null : written);
+    }
+
+    private Shards write(NodeContext node, RunWriter.Pass pass, Rider wanted) {
+        if (wanted.purpose != Purpose.LATER_FILES) {
             node.metrics()
                     .counter(BACKFILL_ROWS)
                     .increment(files.stream().mapToLong(ParquetSource::rows).sum());
         }
-        RunUse use = switch (purpose) {
+        RunUse use = switch (wanted.purpose) {
             case PIECE -> RunUse.PIECE;
             case PIECE_OF_MANY -> RunUse.PIECE_OF_MANY;
             case SEGMENT, LATER_FILES -> RunUse.FINAL;
         };
         return new Shards(
-                node.runWriter().index(index, files, use, output.names(node, "run")),
+                pass.index(wanted.index, use, wanted.output.names(node, "run")),
                 use == RunUse.FINAL ? null : node.pieces().url());
     }
 

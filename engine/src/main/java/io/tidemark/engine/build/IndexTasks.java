@@ -3,6 +3,7 @@ package io.tidemark.engine.build;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
@@ -26,17 +27,11 @@ public final class IndexTasks {
 
     static CompletableFuture<Run> index(
             Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
-        return write(job, group, index, files, purpose).thenApply(written -> runOf(files, written));
-    }
-
-    static CompletableFuture<Shards> write(
-            Job job, TaskGroup group, IndexSpec index, List<DataFile> files, IndexFiles.Purpose purpose) {
-        return files.isEmpty()
+        List<ParquetSource> sources = files.stream().map(DataFile::source).toList();
+        CompletableFuture<Shards> writing = files.isEmpty()
                 ? CompletableFuture.completedFuture(new Shards(List.of()))
-                : job.run(
-                        new IndexFiles(
-                                index, files.stream().map(DataFile::source).toList(), purpose, job.output()),
-                        group);
+                : job.run(new IndexFiles(index, sources, purpose, job.output()), group);
+        return writing.thenApply(written -> runOf(files, written));
     }
 
     static Run runOf(List<DataFile> files, Shards written) {

@@ -1,7 +1,5 @@
 package io.tidemark.engine.build;
 
-import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.build.IndexFiles.Purpose;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -14,11 +12,15 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,19 +29,29 @@ final class SegmentBackfill {
 
     /**
      * @param begun the run so far of a file that is sorted in steps
-     * @param rowsLeft of this gap and all that follows it
+     * @param rowsLeft of this gap and all that is queued after it
      */
-    private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles, long rowsLeft) {}
+    private record Gap(long fromId, long toId, @Nullable Run begun, boolean manyFiles, long rows, long rowsLeft) {}
+
+    /** Neighbouring files share a folder, and S3 limits the requests for each. */
+    private static final int MOST_FRONTS = 16;
+
+    /** Only tasks that have not begun can be shared, so a lone build's first ones are small, in case another is about to be asked for. */
+    private static final int FIRST_PIECES_PER_PIECE = 4;
+
+    private static final int ROUNDS_OF_FIRST_PIECES = 2;
 
     private final Term term;
     private final Job job;
     private final IndexSpec index;
     private final Pacer pacer;
     private final SteppedSort steps;
+    private final Passes passes;
     private long rowsLeftFromId = -1;
     private long rowsLeft;
 
-    SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer) {
+    SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer, Passes passes) {
+        this.passes = passes;
         this.term = term;
         this.job = job;
         this.index = index;
@@ -47,28 +59,51 @@ final class SegmentBackfill {
         this.steps = new SteppedSort(term, job, index, pacer);
     }
 
-    /** Returns when all the sorting is queued. The future completes once the segment's last record is submitted. */
-    CompletableFuture<?> start(Segment segment) {
+    /**
+     * Returns when all the sorting is queued. The future completes once the segment's last record is submitted.
+     *
+     * @param offered is run once other builds can share that sorting
+     */
+    CompletableFuture<?> start(Segment segment, Runnable offered) {
         if (segment.cuts() != null) {
             return term.scheduler().start(() -> merger(segment).resume());
         }
         long rows = retainedRows(segment.fromId(), segment.toId());
-        List<CompletableFuture<Run>> sorting = queueSorting(segment, rows);
-        return term.scheduler().start(() -> merger(cut(segment, rows, sorting)).run());
+        TaskGroup group = sizes(rows).sortingGroup();
+        Map<Long, Supplier<CompletableFuture<Run>>> sorts = passes.inTurn(() -> offer(segment, rows, group));
+        offered.run();
+        passes.awaitExpected();
+        Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
+        sorts.forEach((fromId, sort) -> {
+            job.check();
+            sorting.put(fromId, job.vital(sort.get()));
+        });
+        term.board().seal(group);
+        return term.scheduler()
+                .start(() -> merger(cut(segment, rows, List.copyOf(sorting.values())))
+                        .run());
     }
 
-    private List<CompletableFuture<Run>> queueSorting(Segment segment, long rows) {
-        TaskGroup group = sizes(rows).sortingGroup();
-        Map<Long, CompletableFuture<Run>> sorting = new TreeMap<>();
+    /** By first file id, what queues each gap's sorting, in the order for that. */
+    private Map<Long, Supplier<CompletableFuture<Run>>> offer(Segment segment, long rows, TaskGroup group) {
+        List<Gap> gaps = unsorted(segment, rows);
+        gaps.sort(Comparator.comparingLong(Gap::rowsLeft).reversed());
+        Map<Long, Supplier<CompletableFuture<Run>>> sorts = new LinkedHashMap<>();
         // Small files are mostly recent uploads. Read all at once, they would swamp the stores that writers use.
-        List<Gap> gaps = Groups.spread(unsorted(segment, rows), Gap::manyFiles);
-
-        for (Gap gap : gaps) {
-            job.check();
-            sorting.put(gap.fromId(), job.vital(sortInTime(segment, rows, gap, group)));
+        for (Gap gap : Groups.spread(gaps, Gap::manyFiles)) {
+            if (gap.begun() instanceof Run begun) {
+                sorts.put(gap.fromId(), () -> sortInSteps(segment, rows, gap, begun, group));
+            } else {
+                boolean whole = gap.fromId() == segment.fromId() && gap.toId() == segment.toId();
+                Passes.Offer offer = passes.offer(
+                        job,
+                        index,
+                        sizes(rows).purpose(whole, gap.rows()),
+                        new Passes.Stretch(gap.fromId(), gap.toId()));
+                sorts.put(gap.fromId(), () -> sortInTime(segment, gap, offer, group));
+            }
         }
-        term.board().seal(group);
-        return List.copyOf(sorting.values());
+        return sorts;
     }
 
     private Segment cut(Segment segment, long rows, List<CompletableFuture<Run>> sorting) {
@@ -108,67 +143,129 @@ final class SegmentBackfill {
     }
 
     private List<Gap> unsorted(Segment segment, long segmentRows) {
-        List<Gap> gaps = new ArrayList<>();
+        Division division = new Division(segment, segmentRows);
         long from = segment.fromId();
         for (Segment.Piece done : segment.pieces().values()) {
-            divide(from, done.fromId(), segmentRows, gaps);
+            division.add(from, done.fromId());
             if (done.partial()) {
-                gaps.add(new Gap(done.fromId(), done.toId(), done.run(), false, rowsFrom(done.fromId())));
+                division.gaps.add(new Gap(
+                        done.fromId(),
+                        done.toId(),
+                        done.run(),
+                        false,
+                        0,
+                        division.queuedFrom(rowsFrom(done.fromId()))));
             }
             from = done.toId();
         }
-        divide(from, segment.toId(), segmentRows, gaps);
-        return gaps;
+        division.add(from, segment.toId());
+        return division.gaps;
     }
 
-    private void divide(long fromId, long toId, long segmentRows, List<Gap> gaps) {
-        if (fromId == toId) {
-            return;
+    /** Cuts unsorted files into gaps of one task each. */
+    private final class Division {
+        final List<Gap> gaps = new ArrayList<>();
+        private final NavigableMap<Long, Long> offered = passes.offeredAt(pacer.rowsPerSecond());
+        private final long segmentRows;
+        private final Sizes sizes;
+        private final long allRows;
+        private final int fronts;
+        private final long firstPieceRows;
+        private final long rowsInFirstPieces;
+
+        Division(Segment segment, long segmentRows) {
+            this.segmentRows = segmentRows;
+            this.sizes = sizes(segmentRows);
+            this.allRows = rowsFrom(segment.fromId());
+            int slots = term.board().slots();
+            long pieceRows = sizes.pieceRows(segmentRows, allRows);
+            boolean requestsBind = !term.node().store().distance().near() && pacer.rowsPerSecond() == 0;
+            this.fronts = requestsBind ? Math.clamp(slots / 2, 1, MOST_FRONTS) : 1;
+            boolean mayGetCompany = requestsBind
+                    && passes.possible()
+                    && segment.fromId() == 0
+                    && segment.pieces().isEmpty()
+                    && !passes.hasCompany();
+            this.firstPieceRows = Math.ceilDiv(pieceRows, FIRST_PIECES_PER_PIECE);
+            this.rowsInFirstPieces = mayGetCompany ? firstPieceRows * slots * ROUNDS_OF_FIRST_PIECES : 0;
         }
-        TableState state = term.state();
-        List<DataFile> files = state.retainedFiles(fromId, toId).toList();
-        long left = rowsFrom(fromId);
-        Sizes sizes = sizes(segmentRows);
-        int mostFiles = sizes.mostFiles(files.size());
-        long start = fromId;
-        for (int next = 0; start < toId; ) {
-            List<DataFile> group = Groups.firstOfRows(
-                    files.subList(next, files.size()), sizes.pieceRows(segmentRows, left), mostFiles);
-            long mostRowsAtOnce = steps.mostRowsAtOnce(sizes.stepRows(segmentRows, left));
-            // A file that is sorted in steps has a piece to itself.
-            boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
-            group = stepped
-                    ? group.subList(0, 1)
-                    : group.stream()
-                            .takeWhile(file -> file.rows() <= mostRowsAtOnce)
-                            .toList();
-            next += group.size();
-            long end = next == files.size() ? toId : files.get(next).id();
-            long rows = group.stream().mapToLong(DataFile::rows).sum();
+
+        /** The segment is sorted from several fronts at once. Returns the rows that are left in all when a front reaches this place. */
+        long queuedFrom(long rowsToTheEnd) {
+            return allRows - (allRows - rowsToTheEnd) % Math.max(1, Math.ceilDiv(segmentRows, fronts)) * fronts;
+        }
+
+        void add(long fromId, long toId) {
+            long from = fromId;
+            for (Map.Entry<Long, Long> stretch : offered.subMap(fromId, toId).entrySet()) {
+                if (stretch.getKey() >= from && stretch.getValue() <= toId) {
+                    divide(from, stretch.getKey());
+                    from = stretch.getValue();
+                    add(
+                            stretch.getKey(),
+                            from,
+                            term.state().retainedFiles(stretch.getKey(), from).toList(),
+                            false,
+                            rowsFrom(stretch.getKey()));
+                }
+            }
+            divide(from, toId);
+        }
+
+        private void divide(long fromId, long toId) {
+            if (fromId == toId) {
+                return;
+            }
+            List<DataFile> files = term.state().retainedFiles(fromId, toId).toList();
+            long left = rowsFrom(fromId);
+            int mostFiles = sizes.mostFiles(files.size());
+            long start = fromId;
+            for (int next = 0; start < toId; ) {
+                long queued = queuedFrom(left);
+                long pieceRows =
+                        allRows - queued < rowsInFirstPieces ? firstPieceRows : sizes.pieceRows(segmentRows, queued);
+                List<DataFile> group = Groups.firstOfRows(files.subList(next, files.size()), pieceRows, mostFiles);
+                long mostRowsAtOnce = steps.mostRowsAtOnce(sizes.stepRows(segmentRows, queued));
+                // A file that is sorted in steps has a piece to itself.
+                boolean stepped = !group.isEmpty() && group.getFirst().rows() > mostRowsAtOnce;
+                group = stepped
+                        ? group.subList(0, 1)
+                        : group.stream()
+                                .takeWhile(file -> file.rows() <= mostRowsAtOnce)
+                                .toList();
+                next += group.size();
+                long end = next == files.size() ? toId : files.get(next).id();
+                add(start, end, group, stepped, left);
+                left -= gaps.getLast().rows();
+                start = end;
+            }
+        }
+
+        private void add(long fromId, long toId, List<DataFile> files, boolean stepped, long rowsToTheEnd) {
             gaps.add(new Gap(
-                    start,
-                    end,
+                    fromId,
+                    toId,
                     stepped ? new Run(new long[0], new int[0], List.of()) : null,
-                    group.size() > mostFiles / 2,
-                    left));
-            left -= rows;
-            start = end;
+                    files.size() > IndexTasks.FILES_PER_TASK / 2,
+                    files.stream().mapToLong(DataFile::rows).sum(),
+                    queuedFrom(rowsToTheEnd)));
         }
     }
 
-    private CompletableFuture<Run> sortInTime(Segment segment, long segmentRows, Gap gap, TaskGroup group) {
-        if (gap.begun() instanceof Run begun) {
-            return steps.finish(
-                            segment.fromId(),
-                            new Segment.Piece(gap.fromId(), gap.toId(), begun, true),
-                            row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row),
-                            group)
-                    .thenApply(run -> record(segment, new Segment.Piece(gap.fromId(), gap.toId(), run)));
-        }
-        long rows = retainedRows(gap.fromId(), gap.toId());
-        Pacer.Payment payment = pacer.pay(job, rows);
-        boolean whole = gap.fromId() == segment.fromId() && gap.toId() == segment.toId();
-        return sort(gap, sizes(segmentRows).purpose(whole, rows), group).thenApply(piece -> {
+    private CompletableFuture<Run> sortInSteps(Segment segment, long segmentRows, Gap gap, Run begun, TaskGroup group) {
+        return steps.finish(
+                        segment.fromId(),
+                        new Segment.Piece(gap.fromId(), gap.toId(), begun, true),
+                        row -> sizes(segmentRows).stepRows(segmentRows, gap.rowsLeft() - row),
+                        group)
+                .thenApply(run -> record(segment, new Segment.Piece(gap.fromId(), gap.toId(), run)));
+    }
+
+    private CompletableFuture<Run> sortInTime(Segment segment, Gap gap, Passes.Offer offer, TaskGroup group) {
+        Pacer.Payment payment = pacer.pay(job, retainedRows(gap.fromId(), gap.toId()));
+        Supplier<List<DataFile>> files =
+                () -> term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
+        return offer.sort(files, group).thenApply(piece -> {
             Run run = record(segment, piece);
             payment.taskEnded();
             return run;
@@ -178,22 +275,6 @@ final class SegmentBackfill {
     private Run record(Segment segment, Segment.Piece piece) {
         job.record(new PieceSorted(index.id(), segment.fromId(), piece));
         return piece.run();
-    }
-
-    /** A file that expires meanwhile may be deleted under the task. No instant needs it then, so it is left out. */
-    private CompletableFuture<Segment.Piece> sort(Gap gap, Purpose purpose, TaskGroup group) {
-        List<DataFile> files =
-                term.state().retainedFiles(gap.fromId(), gap.toId()).toList();
-        return IndexTasks.write(job, group, index, files, purpose)
-                .thenApply(written -> new Segment.Piece(
-                        gap.fromId(), gap.toId(), IndexTasks.runOf(files, written), false, written.keeper()))
-                .exceptionallyCompose(failure -> {
-                    boolean someExpired =
-                            files.stream().anyMatch(file -> !term.state().retains(file.id()));
-                    return failure.getCause() instanceof DamagedObjectException && someExpired
-                            ? sort(gap, purpose, group)
-                            : CompletableFuture.failedFuture(failure);
-                });
     }
 
     private SegmentMerge merger(Segment segment) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +98,15 @@ public final class Job implements AutoCloseable {
      * @param worker the only one that may run it, or null for any
      */
     public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group, @Nullable String worker) {
-        CompletableFuture<Result> result = term.board().submit(snapshot.id(), task, group, worker);
+        return watch(term.board().submit(snapshot.id(), task, group, worker), task.resultType());
+    }
+
+    /** For a task that is made only when a worker takes it. That must not wait. */
+    public <R> CompletableFuture<R> runLate(Supplier<Task<R>> task, Class<R> resultType, TaskGroup group) {
+        return watch(term.board().submit(snapshot.id(), task, group, null), resultType);
+    }
+
+    private <R> CompletableFuture<R> watch(CompletableFuture<Result> result, Class<R> resultType) {
         synchronized (tasks) {
             tasks.add(result);
         }
@@ -108,7 +117,7 @@ public final class Job implements AutoCloseable {
             synchronized (tasks) {
                 tasks.remove(result);
             }
-            return done.get(task.resultType());
+            return done.get(resultType);
         });
         CompletableFuture<R> explained = term.lostFiles().explained(withDamageNamed(outcome), term.scheduler());
         explained.whenComplete((_, failure) -> {

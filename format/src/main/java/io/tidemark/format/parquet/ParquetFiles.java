@@ -56,6 +56,11 @@ public final class ParquetFiles {
         this.cache = cache;
     }
 
+    /** The same files, read through a wrapper of the store. */
+    public ParquetFiles through(ObjectStore wrapper) {
+        return new ParquetFiles(wrapper, scheduler, cache);
+    }
+
     /** Takes a file in place, by column name. Throws {@code invalid} if it does not fit. */
     public ParquetSource inspect(String location, Schema schema) {
         return inspect(location, schema, Binding.BY_NAME);

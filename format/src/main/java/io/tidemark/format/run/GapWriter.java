@@ -50,7 +50,7 @@ public final class GapWriter {
      */
     public List<Shard> write(
             ParquetFiles parquet, List<ParquetSource> files, long[] starts, Supplier<String> newLocation) {
-        ReadAhead scans = new ReadAhead(scheduler, store.distance(), parquet, index, files);
+        ReadAhead scans = new ReadAhead(scheduler, store.distance(), files, file -> index.entries(parquet.open(file)));
         try (ShardWriter shards = new ShardWriter(
                 new KeptPieces(store, 0), scheduler, newLocation, index.layout(), RunLimits.DEFAULT, RunUse.FINAL)) {
             for (int file = 0; file < starts.length; file++) {

@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.store.Distance;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Fetches the key columns of the next files while the present one is decoded, within a budget of memory. */
 final class ReadAhead {
@@ -27,8 +27,7 @@ final class ReadAhead {
     private static final long ALLOWED_BYTES_PER_FILE = 64 << 10;
 
     private final Scheduler scheduler;
-    private final ParquetFiles parquet;
-    private final IndexSpec index;
+    private final Function<ParquetSource, KeyScan> scanOf;
     private final List<ParquetSource> files;
     private final int mostFilesInBatch;
     private final long budgetBytes;
@@ -43,10 +42,12 @@ final class ReadAhead {
     private record Batch(CompletableFuture<List<KeyScan>> scans, long allowance) {}
 
     ReadAhead(
-            Scheduler scheduler, Distance distance, ParquetFiles parquet, IndexSpec index, List<ParquetSource> files) {
+            Scheduler scheduler,
+            Distance distance,
+            List<ParquetSource> files,
+            Function<ParquetSource, KeyScan> scanOf) {
         this.scheduler = scheduler;
-        this.parquet = parquet;
-        this.index = index;
+        this.scanOf = scanOf;
         this.files = files;
         this.budgetBytes = distance.near() ? NEAR_BUDGET_BYTES : BUDGET_BYTES;
         this.mostFilesInBatch = Math.max(1, files.size() / MAX_BATCHES);
@@ -109,7 +110,7 @@ final class ReadAhead {
     }
 
     private KeyScan open(ParquetSource file, double bytesPerRow) {
-        return index.entries(parquet.open(file)).preload(allowance(file, bytesPerRow));
+        return scanOf.apply(file).preload(allowance(file, bytesPerRow));
     }
 
     private long allowance(ParquetSource file, double bytesPerRow) {

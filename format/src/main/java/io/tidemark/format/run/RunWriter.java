@@ -1,10 +1,19 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Indexes files: the one routine behind backfill, stragglers and compaction. Its memory is bounded for any input. It is safe to share, and worth sharing, since it keeps its buffers between calls. */
@@ -42,7 +51,84 @@ public final class RunWriter {
      * Returns the shards of a run that covers the files in this order; none if they have no rows.
      */
     public List<Shard> index(IndexSpec index, List<ParquetSource> files, RunUse use, Supplier<String> newLocation) {
-        ReadAhead scans = new ReadAhead(scheduler, store.distance(), parquet, index, files);
+        return sort(index, files, file -> index.entries(parquet.open(file)), use, newLocation);
+    }
+
+    /** For several indexes of the same files, whose columns are then read together where they lie together. */
+    public Pass pass(List<ParquetSource> files, List<IndexSpec> indexes) {
+        return new Pass(files, indexes);
+    }
+
+    /** Its indexes are sorted one after the other, so it needs no more memory for sorting than one does. */
+    public final class Pass implements AutoCloseable {
+        private static final long MOST_KEPT_FOOTER_BYTES = 32 << 20;
+
+        private final Map<ParquetSource, ParquetReader> opened = new ConcurrentHashMap<>();
+        private final SharedReads reads = new SharedReads(store.inner(), SortShare.Budget.OF_PROCESS);
+        private final ParquetFiles shared = parquet.through(reads);
+        private final List<ParquetSource> files;
+        private final boolean several;
+        private final List<IndexSpec> order;
+
+        private Pass(List<ParquetSource> files, List<IndexSpec> indexes) {
+            this.files = files;
+            this.several = indexes.size() > 1;
+            this.order = indexes.stream()
+                    .sorted(Comparator.comparingLong(this::bytesInFirstFile).reversed())
+                    .toList();
+        }
+
+        /** The index with the largest columns comes first, since its bytes need not be kept. */
+        public List<IndexSpec> order() {
+            return order;
+        }
+
+        /** As {@link RunWriter#index}. A failure leaves the pass fit for the other indexes. */
+        public List<Shard> index(IndexSpec index, RunUse use, Supplier<String> newLocation) {
+            List<IndexSpec> later = order.subList(order.indexOf(index) + 1, order.size());
+            Function<ParquetSource, KeyScan> scanOf = file -> {
+                ParquetReader reader = open(file);
+                later.forEach(other -> reads.wantLater(file, rangesOf(other, reader)));
+                return index.entries(reader);
+            };
+            return sort(index, files, scanOf, use, newLocation);
+        }
+
+        @Override
+        public void close() {
+            reads.close();
+        }
+
+        private ParquetReader open(ParquetSource file) {
+            ParquetReader reader = Objects.requireNonNullElseGet(opened.get(file), () -> shared.open(file));
+            if (several && file.footerLength() <= MOST_KEPT_FOOTER_BYTES / files.size()) {
+                opened.put(file, reader);
+            }
+            return reader;
+        }
+
+        private long bytesInFirstFile(IndexSpec index) {
+            return rangesOf(index, open(files.get(0))).stream()
+                    .mapToLong(Slice::length)
+                    .sum();
+        }
+
+        private static List<Slice> rangesOf(IndexSpec index, ParquetReader reader) {
+            try {
+                return index.entries(reader).storedRanges();
+            } catch (DamagedObjectException metInItsOwnTurn) {
+                return List.of();
+            }
+        }
+    }
+
+    private List<Shard> sort(
+            IndexSpec index,
+            List<ParquetSource> files,
+            Function<ParquetSource, KeyScan> scanOf,
+            RunUse use,
+            Supplier<String> newLocation) {
+        ReadAhead scans = new ReadAhead(scheduler, store.distance(), files, scanOf);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
                         file.location(), file.rows(), sink -> scans.next().run(sink)))

@@ -83,6 +83,7 @@ final class LaneQueue {
                 ticket.queued = false;
                 return ticket;
             }
+            ticket.group.submitted -= ticket.result.isCancelled() ? 1 : 0;
         }
         return null;
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,8 +70,13 @@ public final class TaskBoard {
      * @param worker the only one of the {@link #workers} that may run it. The task is then never copied or repeated,
      *     and its result is {@code unavailable} if that worker leaves, or is set aside before it begins.
      */
+    public CompletableFuture<Result> submit(String tableId, Task<?> task, TaskGroup group, @Nullable String worker) {
+        return submit(tableId, () -> task, group, worker);
+    }
+
+    /** @param task is asked once, under the board's lock, when a worker first takes it */
     public synchronized CompletableFuture<Result> submit(
-            String tableId, Task<?> task, TaskGroup group, @Nullable String worker) {
+            String tableId, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
         Ticket ticket = new Ticket(tableId, group, task, worker != null);
         group.submitted++;
         if (worker == null) {
@@ -132,7 +138,9 @@ public final class TaskBoard {
         return new Message.Assignments(
                 scheduler.await(reply).entrySet().stream()
                         .map(lease -> new Message.Assignment(
-                                lease.getKey(), lease.getValue().group.lane, Smile.write(lease.getValue().task)))
+                                lease.getKey(),
+                                lease.getValue().group.lane,
+                                Smile.write(lease.getValue().task())))
                         .toList(),
                 writes.commitsPerSecond(),
                 behind,
@@ -159,7 +167,9 @@ public final class TaskBoard {
     public synchronized @Nullable Task<?> taskOf(Message.Report report) {
         WorkerState seat = seats.get(report.worker());
         WorkerState.Lease lease = seat == null ? null : seat.leases.get(report.task());
-        return lease == null || lease.ticket().result.isDone() ? null : lease.ticket().task;
+        return lease == null || lease.ticket().result.isDone()
+                ? null
+                : lease.ticket().task();
     }
 
     public void report(Message.Report report) {
@@ -198,7 +208,7 @@ public final class TaskBoard {
         }
         LOG.debug(
                 "{} took {} ms on {}{}",
-                ticket.task.getClass().getSimpleName(),
+                ticket.task().getClass().getSimpleName(),
                 Duration.ofNanos(nanos).toMillis(),
                 report.worker(),
                 ticket.result.isDone() ? ", and was no longer needed" : "");
@@ -322,6 +332,7 @@ public final class TaskBoard {
         }
         Map<Long, Ticket> given = new LinkedHashMap<>();
         for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
+            ticket.task();
             ticket.startedNanos = now;
             shares.queue(ticket.group.lane).count(ticket, 1);
             seat.leases.put(nextLeaseId, new WorkerState.Lease(ticket, now));

@@ -3,6 +3,8 @@ package io.tidemark.engine.cluster.dispatch;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Task;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A task from its submission until its first completion. Guarded by the board. */
 final class Ticket {
@@ -11,7 +13,8 @@ final class Ticket {
     /** Whether it waits in the queue of one worker, and runs nowhere else. */
     final boolean bound;
     // Encoded only when leased: the tasks of a round share their long list of commits.
-    final Task<?> task;
+    private final Supplier<? extends Task<?>> maker;
+    private @Nullable Task<?> task;
     final CompletableFuture<Result> result = new CompletableFuture<>();
     int running;
     /** Of its last copy. */
@@ -21,10 +24,17 @@ final class Ticket {
     boolean queued;
     boolean succeeded;
 
-    Ticket(String table, TaskGroup group, Task<?> task, boolean bound) {
+    Ticket(String table, TaskGroup group, Supplier<? extends Task<?>> maker, boolean bound) {
         this.table = table;
         this.bound = bound;
         this.group = group;
-        this.task = task;
+        this.maker = maker;
+    }
+
+    Task<?> task() {
+        if (task == null) {
+            task = maker.get();
+        }
+        return task;
     }
 }

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.footer.Leaf;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.Window;
+import io.tidemark.store.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -110,6 +111,13 @@ final class GroupScan {
             }
         }
         return bytes;
+    }
+
+    List<Slice> storedRanges() {
+        return file.footer().groups().stream()
+                .flatMap(group -> leaves.stream().map(leaf -> group.chunks().get(leaf.index())))
+                .map(chunk -> new Slice(file.stored().location(), chunk.start(), chunk.length()))
+                .toList();
     }
 
     /** Spoils the streams that have been opened, and lets others use their memory. */

@@ -5,6 +5,7 @@ import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
+import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,11 @@ public final class KeyScan {
     public KeyScan preload(long maxBytes) {
         groups.preload(maxBytes);
         return this;
+    }
+
+    /** Where the key columns lie in the file. */
+    public List<Slice> storedRanges() {
+        return groups.storedRanges();
     }
 
     /** The size of the key columns in the file. */

@@ -2,7 +2,6 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.store.Excerpt;
-import io.tidemark.store.JoinedReads;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.function.IntFunction;
 
 /** Byte ranges of one file that are wanted together. */
 final class RangeReads {
-    private static final JoinedReads IN_BULK = new JoinedReads(0, 32);
 
     interface Range {
         ByteBuffer bytes();
@@ -41,7 +39,12 @@ final class RangeReads {
 
     /** For scans, which no cache should keep. Reads into arrays of at least the wanted length, and returns them. */
     List<byte[]> readInBulk(IntFunction<byte[]> buffers) {
-        read = IN_BULK.read(file.stored().store(), file.stored().etag(), ranges, file.scheduler(), buffers);
+        read = file.stored()
+                .store()
+                .distance()
+                .reads()
+                .inBulk(bytesToRead() / Math.max(1, ranges.size()))
+                .read(file.stored().store(), file.stored().etag(), ranges, file.scheduler(), buffers);
         return read.stream().map(ByteBuffer::array).distinct().toList();
     }
 
