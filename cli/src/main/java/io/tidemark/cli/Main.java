@@ -13,6 +13,7 @@ import io.tidemark.cli.read.ScanCommand;
 import io.tidemark.cli.table.CleanCommand;
 import io.tidemark.cli.table.CompactCommand;
 import io.tidemark.cli.table.FollowTable;
+import io.tidemark.cli.table.MapCommand;
 import io.tidemark.cli.table.RepairCommand;
 import io.tidemark.cli.table.TableCommand;
 import io.tidemark.cli.table.TimelineCommand;
@@ -53,6 +54,7 @@ public final class Main implements Terminal.Owner {
             IndexCommand.class,
             LookupCommand.class,
             TimelineCommand.class,
+            MapCommand.class,
             CompactCommand.class,
             CleanCommand.class,
             UnerasedCommand.class,

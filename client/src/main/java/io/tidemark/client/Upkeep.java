@@ -37,6 +37,13 @@ public final class Upkeep {
                 table.alter(Call.post(path + "/clean", body.put("purge", purge)).asLengthy()));
     }
 
+    /** Maps the pages of other writers' files, so that lookups read less. Returns how many files have a map or need none. */
+    public long mapFiles() {
+        return servers.json(Call.post(path + "/map", Json.object()).asLengthy())
+                .path("files")
+                .asLong();
+    }
+
     /** Lists what still holds deleted or overwritten rows. */
     public UpkeepOutcome unerased(boolean onlyImported, int limit) {
         String query = "?limit=" + limit + (onlyImported ? "&only=imported" : "");

@@ -14,9 +14,14 @@ import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.follow.IcebergSources;
@@ -205,6 +210,58 @@ class BudgetTest {
         commit("first", true, List.of(file));
 
         assertThat(spent()).isEqualTo(new Cost(1, keyed ? 2 : 1, FOOTER_READ + (keyed ? file.idBytes : 0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"import", "follow"})
+    void aFileIsMappedOnFirstUseAndAgainIfItsMapIsDamaged(String way) {
+        start(Duration.ofDays(1));
+        takeIn(way);
+        buildBothIndexes();
+        assertThat(maps()).isEmpty();
+        List<List<Object>> first = lookUp();
+        await().atMost(PATIENCE).until(() -> lookUp().equals(first) && maps().size() == FILES);
+
+        String damaged = maps().getFirst();
+        node.store().put(damaged, new byte[9]);
+        stop();
+        start(Duration.ofDays(1));
+        await().atMost(PATIENCE)
+                .until(() -> lookUp().equals(first) && node.store().get(damaged).length > 9);
+    }
+
+    @Test
+    void mapsAreMadeOnRequestAndGoWithTheirFiles() {
+        start(Duration.ofDays(1));
+        takeIn("import");
+        assertThat(server.reader("t").mapFiles()).isEqualTo(FILES);
+        assertThat(maps()).hasSize(FILES);
+        spent();
+        assertThat(server.reader("t").mapFiles()).isEqualTo(FILES);
+        assertThat(spent().bytes).isZero();
+        server.execute("t", new Clean(0L, true));
+        String late = maps().getLast();
+
+        server.execute("t", new Compact(false));
+        server.execute("t", new Clean(0L, false));
+        assertThat(maps()).isEmpty();
+        node.store().put(late, new byte[9]);
+        server.execute("t", new Clean(0L, true));
+        assertThat(maps()).isEmpty();
+    }
+
+    private List<String> maps() {
+        return node.store().list(server.table("t").paths().maps(), 100).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    private List<List<Object>> lookUp() {
+        List<List<Object>> rows = new ArrayList<>();
+        try (Answer answer = server.reader("t").lookup("postcode", _ -> Condition.equalTo("N7"), ReadOptions.LATEST)) {
+            answer.forEachRemaining(row -> rows.add(List.of(row)));
+        }
+        return rows;
     }
 
     private void takeIn(String way) {

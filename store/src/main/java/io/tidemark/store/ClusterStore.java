@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.health.ClusterHealth;
@@ -11,6 +12,7 @@ import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.WatchedStore;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -129,6 +132,15 @@ public final class ClusterStore implements ObjectStore {
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         reading(slice.location(), () -> {
             holder(slice.location()).read(slice, etag, target, targetOffset);
+            return true;
+        });
+    }
+
+    @Override
+    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+        String location = excerpt.extent().location();
+        reading(location, () -> {
+            holder(location).visitParts(excerpt, scheduler, visitor);
             return true;
         });
     }

@@ -1,8 +1,10 @@
 package io.tidemark.store;
 
+import io.tidemark.core.Buffers;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,10 @@ public final class FolderStore implements ObjectStore {
 
     private interface FileCall<T> {
         T run() throws IOException;
+    }
+
+    private interface ChannelCall {
+        boolean run(FileChannel channel) throws IOException;
     }
 
     private final Path root;
@@ -69,20 +76,48 @@ public final class FolderStore implements ObjectStore {
         });
     }
 
-    private void readInto(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-        String location = slice.location();
-        int length = (int) slice.length();
-        int done = 0;
-        try (FileChannel channel = FileChannel.open(readable(location))) {
-            while (done < length) {
-                ByteBuffer chunk =
-                        ByteBuffer.wrap(target, targetOffset + done, Math.min(length - done, TRANSFER_BYTES));
-                int count = channel.read(chunk, slice.offset() + done);
-                if (count < 0) {
-                    break;
+    /** Opening a file and looking at it cost ten times as much as reading a few KB. */
+    @Override
+    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+        List<Slice> parts = excerpt.parts();
+        byte[] buffer = Buffers.take(
+                Math.toIntExact(parts.stream().mapToLong(Slice::length).max().orElse(0)));
+        presence.during(() -> {
+            // First, so that a replaced file is not called a damaged one.
+            requireMatch(excerpt.extent(), excerpt.etag());
+            return withChannel(excerpt.extent().location(), channel -> {
+                for (int i = 0; i < parts.size(); i++) {
+                    Slice part = parts.get(i);
+                    if (!fill(channel, part, buffer, 0)) {
+                        throw ReadChecks.tooShort(part);
+                    }
+                    visitor.accept(ByteBuffer.wrap(buffer, 0, (int) part.length()), i);
                 }
-                done += count;
-            }
+                return true;
+            });
+        });
+        Buffers.giveBack(buffer);
+    }
+
+    private void readInto(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        boolean whole = withChannel(slice.location(), channel -> fill(channel, slice, target, targetOffset));
+        // Comparing afterwards also catches a change during the read.
+        if (etag != null || slice.length() == 0) {
+            requireMatch(slice, etag);
+        }
+        if (!whole) {
+            throw ReadChecks.tooShort(slice);
+        }
+    }
+
+    private void requireMatch(Slice slice, @Nullable String etag) {
+        ReadChecks.requireMatch(
+                slice, etag, stat(slice.location()).orElseThrow(() -> new MissingObjectException(slice.location())));
+    }
+
+    private boolean withChannel(String location, ChannelCall call) {
+        try (FileChannel channel = FileChannel.open(readable(location))) {
+            return call.run(channel);
         } catch (NoSuchFileException e) {
             throw new MissingObjectException(location);
         } catch (IOException e) {
@@ -90,14 +125,19 @@ public final class FolderStore implements ObjectStore {
                     ? new MissingObjectException(location)
                     : failure("read", location, e);
         }
-        // Comparing afterwards also catches a change during the read.
-        if (etag != null || length == 0) {
-            ReadChecks.requireMatch(
-                    slice, etag, stat(location).orElseThrow(() -> new MissingObjectException(location)));
+    }
+
+    /** Returns false if the file ends first. */
+    private static boolean fill(FileChannel channel, Slice slice, byte[] target, int targetOffset) throws IOException {
+        int length = (int) slice.length();
+        for (int done = 0, count; done < length; done += count) {
+            ByteBuffer chunk = ByteBuffer.wrap(target, targetOffset + done, Math.min(length - done, TRANSFER_BYTES));
+            count = channel.read(chunk, slice.offset() + done);
+            if (count < 0) {
+                return false;
+            }
         }
-        if (done < length) {
-            throw ReadChecks.tooShort(slice);
-        }
+        return true;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,17 @@ public interface ObjectStore extends AutoCloseable {
     /** The bytes of each part, as windows on arrays. Lookups read this way, so a cache answers it where there is one. */
     default List<ByteBuffer> readParts(Excerpt excerpt, Scheduler scheduler) {
         return distance().reads().read(this, excerpt.etag(), excerpt.parts(), scheduler);
+    }
+
+    /**
+     * As {@link #readParts}, for many small parts that the visitor checks by itself. It gets each one's bytes, which last until it
+     * returns, and its index.
+     */
+    default void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+        List<ByteBuffer> parts = readParts(excerpt, scheduler);
+        for (int i = 0; i < parts.size(); i++) {
+            visitor.accept(parts.get(i), i);
+        }
     }
 
     /** As {@link #readParts}, for one part of an extent. */

@@ -8,11 +8,13 @@ import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
@@ -108,6 +110,7 @@ public final class Cleanup {
         NodeContext node = term.node();
         TableState state = term.confirmedState();
         node.store().delete(StaleManifests.find(node, state, term::confirmedState));
+        node.store().delete(MapNames.strays(node.store(), state));
         ReleasedFiles released = new ReleasedFiles(node, state.paths());
         if (released.mayHaveHadPathValues(state)) {
             released.addMissingWitnesses();
@@ -196,12 +199,12 @@ public final class Cleanup {
             return;
         }
         for (List<Long> files : dead.isEmpty() ? List.of(dead) : Groups.ofSize(dead, FILES_PER_RECORD)) {
-            new ReleasedFiles(term.node(), state.paths())
-                    .add(
-                            state,
-                            files.stream()
-                                    .map(id -> Objects.requireNonNull(state.file(id)))
-                                    .toList());
+            List<DataFile> expiring = files.stream()
+                    .map(id -> Objects.requireNonNull(state.file(id)))
+                    .toList();
+            term.lifetime()
+                    .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
+            new ReleasedFiles(term.node(), state.paths()).add(state, expiring);
             term.scheduler()
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));

@@ -1,9 +1,11 @@
 package io.tidemark.engine.lookup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ReadBudget;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -14,6 +16,7 @@ import io.tidemark.store.MemoryStore;
 import java.io.ByteArrayOutputStream;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows by their positions, for a large lookup. They come back in the order of the pieces. */
 public record FetchRows(List<Column> columns, List<Piece> pieces) implements Task<FetchRows.Fetched> {
@@ -21,7 +24,12 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
     private static final long MOST_BYTES = 2 * Portions.MOST_BYTES;
 
     @SuppressWarnings("ArrayRecordComponent")
-    public record Piece(ParquetSource file, int[] positions) {}
+    public record Piece(
+            ParquetSource file,
+            int[] positions,
+
+            @Since(4) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String map) {}
 
     /** The rows as a Parquet file, which is never stored. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -50,7 +58,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
                 .map(
                         pieces,
                         ReadWorkers.parallelism(node.store()),
-                        piece -> files.fetch(piece.file(), columns, piece.positions(), room))
+                        piece -> files.fetch(piece.file(), piece.map(), columns, piece.positions(), room))
                 .forEach(rows -> rows.forEach(writer::write));
         return new Fetched(writer.finish("fetched.parquet"), bytes.toByteArray());
     }

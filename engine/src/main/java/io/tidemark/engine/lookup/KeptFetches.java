@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ReadRoom;
-import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
@@ -22,25 +21,29 @@ final class KeptFetches {
 
     private record Key(ParquetSource source, List<Column> columns, List<Integer> positions) {}
 
-    private final Readers readers;
+    interface Fetch {
+        List<Object[]> rows(DataFile file, List<Column> columns, int[] positions, ReadRoom room);
+    }
+
+    private final Fetch files;
     private final Map<Key, List<Object[]>> kept = new ConcurrentHashMap<>();
     private final AtomicLong rowsFetched = new AtomicLong();
     private final AtomicLong bytesFetched = new AtomicLong();
 
-    KeptFetches(Readers readers) {
-        this.readers = readers;
+    KeptFetches(Fetch files) {
+        this.files = files;
     }
 
     /** Callers must not change the rows. */
     List<Object[]> fetch(DataFile file, List<Column> columns, int[] positions, ReadRoom room) {
         if (positions.length > MOST_ROWS) {
-            return readers.parquet().fetch(file.source(), columns, positions, room);
+            return files.rows(file, columns, positions, room);
         }
         Key key =
                 new Key(file.source(), columns, Arrays.stream(positions).boxed().toList());
         List<Object[]> rows = kept.get(key);
         if (rows == null) {
-            rows = readers.parquet().fetch(file.source(), columns, positions, room);
+            rows = files.rows(file, columns, positions, room);
             if (rowsFetched.addAndGet(positions.length) <= MOST_ROWS
                     && bytesFetched.addAndGet(
                                     rows.stream().mapToLong(RowSize::of).sum())

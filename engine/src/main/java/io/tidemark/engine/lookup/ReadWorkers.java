@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.task.Task;
 import io.tidemark.store.ObjectStore;
 import java.util.Optional;
@@ -31,4 +33,13 @@ public interface ReadWorkers {
      * @param worker the same number means the same worker, with its cache, while none joins or leaves
      */
     <R> Optional<R> tryRun(Task<R> task, int worker);
+
+    /** Waits for a task that no read waits for. */
+    default <R> R runAsUpkeep(Task<R> task) {
+        throw noWorker();
+    }
+
+    static TidemarkException noWorker() {
+        return ErrorCode.UNAVAILABLE.error("No worker is running");
+    }
 }

@@ -40,7 +40,7 @@ final class RowFetcher {
 
     private final TableView view;
     private final KeptFetches fetches;
-    private final SpreadFetch spread;
+    private final @Nullable SpreadFetch spread;
     private final KeyRanges ranges;
     private final ReadTrace trace;
     private final ReadRoom answer;
@@ -79,8 +79,9 @@ final class RowFetcher {
     RowFetcher(TableView view, List<Column> wanted, ReadRoom answer, ReadTrace trace) {
         this(
                 view,
-                new KeptFetches(view.readers()),
-                new SpreadFetch(view.readers().scheduler(), ReadWorkers.NONE, 0),
+                new KeptFetches((file, columns, positions, room) ->
+                        view.readers().parquet().fetch(file.source(), columns, positions, room)),
+                null,
                 new KeyRanges(List.of()),
                 null,
                 wanted,
@@ -91,7 +92,7 @@ final class RowFetcher {
     private RowFetcher(
             TableView view,
             KeptFetches fetches,
-            SpreadFetch spread,
+            @Nullable SpreadFetch spread,
             KeyRanges ranges,
             @Nullable IndexTerms hashedTerms,
             List<Column> wanted,
@@ -249,7 +250,7 @@ final class RowFetcher {
     }
 
     private Map<Long, List<Object[]>> ofWorkers(List<Want> wants, ReadRoom room) {
-        Map<Long, List<Object[]>> rows = spread.fetch(wants, room);
+        Map<Long, List<Object[]>> rows = spread == null ? Map.of() : spread.fetch(wants, room);
         for (Want want : wants) {
             if (rows.containsKey(want.file().id())) {
                 trace.fetchedRows(() -> "Workers fetched " + want.positions().length + " candidates from "

@@ -21,13 +21,14 @@ import java.util.Set;
  *
  * @param leastPages a batch that touches fewer is cheaper to fetch than to hand out
  */
-record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
+record SpreadFetch(Scheduler scheduler, ReadWorkers workers, PageMaps maps, long leastPages) {
     /** Rows this close are taken to share their pages. */
     private static final int PAGE_ROWS = 1 << 10;
 
     /** A larger file is shared by several workers. */
     private static final int PIECE_ROWS = 1 << 17;
 
+    private static final double SHARE_OF_A_MAPPED_PAGE = 1.0 / 16;
     private static final int PIECES_PER_TASK = 128;
 
     /** The positions ascend. */
@@ -36,8 +37,9 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
 
     /** The positions of a want from one index up to another. */
     private record Piece(Want want, int from, int to) {
-        FetchRows.Piece forWorker() {
-            return new FetchRows.Piece(want.file().source(), Arrays.copyOfRange(want.positions(), from, to));
+        FetchRows.Piece forWorker(PageMaps maps) {
+            return new FetchRows.Piece(
+                    want.file().source(), Arrays.copyOfRange(want.positions(), from, to), maps.locationOf(want.file()));
         }
     }
 
@@ -48,7 +50,13 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
         List<Want> real = wants.stream()
                 .filter(want -> !want.columns().isEmpty() && want.positions().length > 0)
                 .toList();
-        int count = real.stream().mapToLong(SpreadFetch::pagesOf).sum() < leastPages ? 0 : workers.count();
+        boolean small = real.stream().mapToLong(SpreadFetch::pagesOf).sum() < leastPages
+                || real.stream()
+                                .mapToDouble(want ->
+                                        pagesOf(want) * (maps.makesCheap(want.file()) ? SHARE_OF_A_MAPPED_PAGE : 1))
+                                .sum()
+                        < leastPages;
+        int count = small ? 0 : workers.count();
         if (count == 0) {
             return Map.of();
         }
@@ -76,7 +84,8 @@ record SpreadFetch(Scheduler scheduler, ReadWorkers workers, long leastPages) {
         Set<Long> failed = new HashSet<>();
         for (List<Piece> some : Groups.ofSize(pieces, PIECES_PER_TASK)) {
             FetchRows task = new FetchRows(
-                    line.columns(), some.stream().map(Piece::forWorker).toList());
+                    line.columns(),
+                    some.stream().map(piece -> piece.forWorker(maps)).toList());
             FetchRows.Fetched fetched =
                     failed.isEmpty() ? workers.tryRun(task, line.worker()).orElse(null) : null;
             if (fetched == null) {

@@ -67,6 +67,7 @@ public final class TableReader {
     private final TableViews views;
     private final TimeUnits timeUnits;
     private final CacheWarmer warmth;
+    private final PageMaps maps;
     private final long smallRunRows;
     private final long mostTailKeys;
     private int rehearsedRows;
@@ -80,6 +81,7 @@ public final class TableReader {
         this.readers = Readers.of(context);
 
         this.source = source;
+        this.maps = new PageMaps(readers, source);
         this.timeUnits = new TimeUnits(context);
         this.recovery = new Recovery(source);
         this.views = new TableViews(context, readers, source, recovery);
@@ -239,7 +241,7 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options,
             BiConsumer<TableState, Question> check) {
-        KeptFetches fetches = new KeptFetches(readers);
+        KeptFetches fetches = new KeptFetches(maps::fetch);
         return new SpeculativeLookup(source, state -> {
                     Question question = question(state, indexName, condition, files, options);
                     check.accept(state, question);
@@ -289,6 +291,11 @@ public final class TableReader {
         TableState state = source.fresh();
         return views.recovering(
                 isLarge(state) ? views.settled(state, at, false) : state, at, view -> deadPositions(view, files));
+    }
+
+    /** Has the workers map the pages of all files. Returns how many files have a map or need none. */
+    public long mapFiles() {
+        return maps.mapAll();
     }
 
     /** Compares a whole index with the data at an instant, or at the latest one. */
@@ -395,7 +402,10 @@ public final class TableReader {
 
     private SpreadFetch spread() {
         return new SpreadFetch(
-                readers.scheduler(), source.readWorkers(), context.settings().spreadPages());
+                readers.scheduler(),
+                source.readWorkers(),
+                maps,
+                context.settings().spreadPages());
     }
 
     private Iterator<Row> inIndexOrder(

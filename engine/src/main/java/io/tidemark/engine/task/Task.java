@@ -22,6 +22,7 @@ import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
 import io.tidemark.engine.lookup.FetchRows;
 import io.tidemark.engine.lookup.ListKeptRanges;
+import io.tidemark.engine.lookup.MapPages;
 import io.tidemark.engine.lookup.ProbeHashes;
 import io.tidemark.engine.plan.ReadBounds;
 import io.tidemark.engine.receipts.ReadReceipts;
@@ -64,6 +65,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(TakeSurvey.class),
     @JsonSubTypes.Type(ListUnnamed.class),
     @JsonSubTypes.Type(FetchRows.class),
+    @JsonSubTypes.Type(MapPages.class),
     @JsonSubTypes.Type(ListKeptRanges.class),
     @JsonSubTypes.Type(ProbeHashes.class),
     @JsonSubTypes.Type(ReadBounds.class)

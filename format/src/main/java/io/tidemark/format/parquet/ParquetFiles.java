@@ -17,8 +17,10 @@ import io.tidemark.format.parquet.identity.RestoredFile;
 import io.tidemark.format.parquet.identity.SummedFile;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.read.FileEnd;
+import io.tidemark.format.parquet.read.FileMap;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.parquet.read.RowFetch;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -185,11 +187,66 @@ public final class ParquetFiles {
 
     /** The rows stay charged to the room. */
     public List<Object[]> fetch(ParquetSource source, List<Column> columns, int[] ascendingPositions, ReadRoom room) {
+        return fetch(source, null, columns, ascendingPositions, room);
+    }
+
+    /** @param mapLocation where the file's map is, if it has one. It is read beside the footer. */
+    public List<Object[]> fetch(
+            ParquetSource source,
+            @Nullable String mapLocation,
+            List<Column> columns,
+            int[] ascendingPositions,
+            ReadRoom room) {
+        Footer known = cache.ifPresent(footerKey(source));
+        if (mapLocation == null || (known != null && isOurs(known))) {
+            return fetch(source, columns, ascendingPositions, room, Optional::empty);
+        }
+        try (ReadRoom loading = room.part()) {
+            return fetch(source, columns, ascendingPositions, room, maps().begin(source, mapLocation, loading));
+        }
+    }
+
+    public StoredMaps maps() {
+        return new StoredMaps(store, scheduler, cache);
+    }
+
+    /** Reads the whole file, unless it has a sound map or needs none. */
+    public void storeMap(ParquetSource source, String location) {
+        if (!maps().reload(source, location) && !isOurs(footer(source))) {
+            store.put(location, openForCopy(source).map().encode(StoredMaps.identityOf(source)));
+            maps().reload(source, location);
+        }
+    }
+
+    /** Our own writer's pages are small, and have an index. */
+    private static boolean isOurs(Footer footer) {
+        return footer.groups().stream()
+                .flatMap(group -> group.chunks().stream())
+                .limit(1)
+                .allMatch(chunk -> chunk.seal() != null);
+    }
+
+    private List<Object[]> fetch(
+            ParquetSource source,
+            List<Column> columns,
+            int[] ascendingPositions,
+            ReadRoom room,
+            Supplier<Optional<FileMap>> sought) {
         FileEnd[] end = {FileEnd.NONE};
         Footer footer = footer(source, start -> {
             end[0] = FileEnd.read(stored(source), source.size(), source.footerLength(), scheduler);
             return end[0].copyFrom(start);
         });
+        FileMap map = sought.get().orElse(null);
+        if (map != null) {
+            Projection projection = new Projection(source.location(), footer, source.binding(), columns);
+            if (map.serves(projection, footer.schema().leaves().size())) {
+                // The map's checksums were taken from checked bytes, so they stand in for the sums of blocks.
+                OpenFile file =
+                        new OpenFile(stored(source), source.size(), source, footer, FileEnd.NONE, scheduler, cache);
+                return new RowFetch(file, projection, map, room).fetch(ascendingPositions);
+            }
+        }
         return reader(source, footer, end[0], hasCheapSums(source)).fetch(columns, ascendingPositions, room);
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.parquet.read.FileMap;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
@@ -73,7 +74,11 @@ public final class ParquetReader {
     }
 
     List<Object[]> fetch(List<Column> columns, int[] ascendingPositions, ReadRoom room) {
-        return new RowFetch(file, project(columns), room).fetch(ascendingPositions);
+        return new RowFetch(file, project(columns), null, room).fetch(ascendingPositions);
+    }
+
+    FileMap map() {
+        return FileMap.of(file);
     }
 
     /** Those of the columns that neither the file nor its path has. */

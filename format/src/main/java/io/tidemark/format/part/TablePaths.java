@@ -43,6 +43,11 @@ public record TablePaths(String tableId) implements Origin {
         return root() + "plans/";
     }
 
+    /** Maps of the pages of other writers' files. They can all be made again. */
+    public String maps() {
+        return root() + "maps/";
+    }
+
     /** Where Iceberg clients write. It is outside {@link #root} because they need one folder in one bucket. */
     public String incoming() {
         return "incoming/" + tableId + "/";

@@ -36,6 +36,7 @@ record UpkeepRoutes(NodeContext context, Server server) {
                 Route.json("POST", Paths.TABLE + "/compact", Lane.UPKEEP, this::compact),
                 Route.json("POST", Paths.TABLE + "/clean", Lane.UPKEEP, this::clean),
                 Route.json("POST", Paths.TABLE + "/repair", Lane.UPKEEP, this::repair),
+                Route.json("POST", Paths.TABLE + "/map", Lane.UPKEEP, this::map),
                 Route.json("GET", Paths.TABLE + "/unerased", Lane.UPKEEP, this::unerased)
                         .withQuery("only", "limit"));
     }
@@ -61,6 +62,12 @@ record UpkeepRoutes(NodeContext context, Server server) {
         return command.purge()
                 ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)
                 : instants(cleaned);
+    }
+
+    private Object map(Exchange exchange) {
+        exchange.fields();
+        return Json.object()
+                .put("files", server.reader(Target.of(server, exchange).table()).mapFiles());
     }
 
     private Object repair(Exchange exchange) {

@@ -2,11 +2,16 @@ package io.tidemark.store.wrapper;
 
 import io.tidemark.core.JobCosts;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -39,6 +44,19 @@ public final class CountingStore extends ForwardingStore {
             counts.put(kind, count(kind));
         }
         return counts;
+    }
+
+    /** Each part counts as a request. */
+    @Override
+    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+        adders.get(RequestKind.READ.ordinal()).requests().add(excerpt.parts().size() - 1L);
+        around(
+                RequestKind.READ,
+                excerpt.parts().stream().mapToLong(Slice::length).sum(),
+                () -> {
+                    inner.visitParts(excerpt, scheduler, visitor);
+                    return true;
+                });
     }
 
     @Override

@@ -56,6 +56,21 @@ final class BoardReadWorkers implements ReadWorkers {
         }
     }
 
+    @Override
+    public <R> R runAsUpkeep(Task<R> task) {
+        CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.UPKEEP), null);
+        try {
+            while (!scheduler.awaitDone(running, CHECK_INTERVAL)) {
+                if (board.slots() == 0) {
+                    throw ReadWorkers.noWorker();
+                }
+            }
+            return scheduler.await(running).get(task.resultType());
+        } finally {
+            running.cancel(false);
+        }
+    }
+
     private <R> Optional<R> run(Task<R> task, String worker) {
         CompletableFuture<Result> running = board.submit(tableId, task, new TaskGroup(Lane.READ), worker);
         try {

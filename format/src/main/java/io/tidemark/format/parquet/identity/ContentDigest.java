@@ -50,7 +50,7 @@ public final class ContentDigest {
         }
     }
 
-    static MessageDigest start() {
+    public static MessageDigest start() {
         return algorithm("SHA-256");
     }
 

@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.Consumer;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
@@ -116,14 +117,21 @@ public final class PageStream implements Pages {
                 passOver(header);
                 continue;
             }
-            ByteBuffer body = readBody(header);
-            HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
-            if (memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body))) {
-                addRows(page.rowsStarted());
+            if (take(header, readBody(header))) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Decodes a page, and returns whether it has entries. */
+    boolean take(PageHeader header, ByteBuffer body) {
+        HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
+        boolean hasEntries = memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body));
+        if (hasEntries) {
+            addRows(page.rowsStarted());
+        }
+        return hasEntries;
     }
 
     /** Reads the pages that are left, which must end just before this row. */
@@ -144,7 +152,7 @@ public final class PageStream implements Pages {
         return window.file().damaged(chunk.leaf(), problem, cause);
     }
 
-    private boolean hasHeader() {
+    boolean hasHeader() {
         return window.remaining() > 0
                 && !(rowsBefore == chunk.rows() && chunk.leaf().maxRepetition() == 0);
     }
@@ -163,6 +171,10 @@ public final class PageStream implements Pages {
     }
 
     PageHeader readHeader() {
+        return readHeader(stored -> {});
+    }
+
+    PageHeader readHeader(Consumer<ByteBuffer> storedBytes) {
         pageStart = window.position();
         // A header does not state its length, so one that fails to parse may just be cut off by the window.
         for (int wanted = 1; ; ) {
@@ -183,6 +195,7 @@ public final class PageStream implements Pages {
             if (seal != null && !PageSeal.matches(view.array(), view.position(), length, seal, pageStart, rowsBefore)) {
                 throw damagedPage("is not the one that was written there", null);
             }
+            storedBytes.accept(view.limit(view.position() + length));
             window.advance(length);
             checkSizes(header);
             return header;
@@ -202,7 +215,7 @@ public final class PageStream implements Pages {
         }
     }
 
-    private ByteBuffer readBody(PageHeader header) {
+    ByteBuffer readBody(PageHeader header) {
         int length = header.getCompressed_page_size();
         page.storedMemory.reach(length);
         ByteBuffer body = window.view(length);

@@ -90,6 +90,27 @@ final class SnappyDecoder {
         return decoder.taken - stored.position();
     }
 
+    interface TagVisitor {
+        /** @param distance 0 for a literal, whose bytes end the tag */
+        void visit(int storedAt, int storedEnd, int at, int length, int distance);
+    }
+
+    /** For a stream that has been decompressed without fault. */
+    static void visitTags(ByteBuffer stream, int size, TagVisitor visitor) throws IOException {
+        SnappyDecoder tags = new SnappyDecoder(stream, new byte[0], size);
+        tags.taken += preambleLength(stream, size);
+        while (tags.made < size) {
+            int storedAt = tags.taken - stream.position();
+            int tag = (int) tags.takeNumber(1);
+            boolean literal = (tag & KIND) == LITERAL;
+            int length = literal ? (int) tags.takeLiteralLength(tag) : copyLength(tag);
+            int distance = literal ? 0 : (int) tags.takeDistance(tag);
+            tags.taken += literal ? length : 0;
+            visitor.visit(storedAt, tags.taken - stream.position(), tags.made, length, distance);
+            tags.made += length;
+        }
+    }
+
     /** Takes a literal, if there is one, and then a copy. Each moves too many bytes, which the next overwrites. */
     private void takeShortTags() {
         byte[] from = source;
@@ -137,14 +158,28 @@ final class SnappyDecoder {
 
     private void takeAnyTag() throws IOException {
         int tag = (int) takeNumber(1);
-        int length = (tag >>> 2) + 1;
-        switch (tag & KIND) {
-            case LITERAL ->
-                takeLiteral(length > LONGEST_LITERAL_IN_TAG ? takeNumber(length - LONGEST_LITERAL_IN_TAG) + 1 : length);
-            case NEAR_COPY -> takeCopy((COPIES[tag] & DISTANCE_IN_TAG) + takeNumber(1), COPIES[tag] & LENGTH);
-            case COPY -> takeCopy(takeNumber(2), length);
-            default -> takeCopy(takeNumber(4), length);
+        if ((tag & KIND) == LITERAL) {
+            takeLiteral(takeLiteralLength(tag));
+        } else {
+            takeCopy(takeDistance(tag), copyLength(tag));
         }
+    }
+
+    private long takeLiteralLength(int tag) throws IOException {
+        int length = (tag >>> 2) + 1;
+        return length > LONGEST_LITERAL_IN_TAG ? takeNumber(length - LONGEST_LITERAL_IN_TAG) + 1 : length;
+    }
+
+    private long takeDistance(int tag) throws IOException {
+        return switch (tag & KIND) {
+            case NEAR_COPY -> (COPIES[tag] & DISTANCE_IN_TAG) + takeNumber(1);
+            case COPY -> takeNumber(2);
+            default -> takeNumber(4);
+        };
+    }
+
+    private static int copyLength(int tag) {
+        return (tag & KIND) == NEAR_COPY ? COPIES[tag] & LENGTH : (tag >>> 2) + 1;
     }
 
     private long takeNumber(int bytes) throws IOException {

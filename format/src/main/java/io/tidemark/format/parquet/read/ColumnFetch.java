@@ -19,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One chunk's share of a fetch, in the steps between which all the chunks' reads go out together. */
-final class ColumnFetch {
+final class ColumnFetch implements FetchedColumn {
     /** Below this, finding the page costs more than reading them all. */
     private static final int WHOLE_CHUNK_BYTES = 8 << 10;
 
@@ -28,7 +28,7 @@ final class ColumnFetch {
     /** A footer does not tell files apart: the same values in another order can have the same one. */
     private record IndexKey(Origin origin, long chunkStart) implements CacheKey {}
 
-    private record DictionaryKey(Origin origin, long chunkStart) implements CacheKey {}
+    record DictionaryKey(Origin origin, long chunkStart) implements CacheKey {}
 
     private record MapKey(Origin origin, long pageStart) implements CacheKey {}
 
@@ -125,8 +125,8 @@ final class ColumnFetch {
         return this;
     }
 
-    /** A cursor at the next of the requested rows, which the caller then reads. */
-    Cursor seek(int row) {
+    @Override
+    public Cursor seek(int row) {
         if (cursor == null || row >= spanEndRow) {
             checkSpan();
             Span span = spans.remove();
@@ -142,7 +142,8 @@ final class ColumnFetch {
     }
 
     /** No checksum covers an offset index, so the rows read from a span count only once it has the stated number. */
-    void checkSpan() {
+    @Override
+    public void checkSpan() {
         if (unchecked != null) {
             unchecked.requireEndAt(spanEndRow);
             unchecked = null;

@@ -2,28 +2,33 @@ package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ReadRoom;
+import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Group;
 import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Rows by position. With the footer cached this takes two rounds of parallel reads, and one once indexes are too. */
+/** Rows by position. With the footer cached this takes two rounds of parallel reads, and one with a map or once indexes are cached too. */
 public final class RowFetch {
     private static final int PARALLEL_GROUPS = 4;
     private static final int PARALLEL_COLUMNS = 32;
     private static final int STEP_BYTES = 64 << 10;
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Wanted(Group group, int[] rows) {}
+    private record Wanted(int number, Group group, int[] rows) {}
 
     private final OpenFile file;
     private final Projection projection;
     private final Allowance heap;
     private final ReadRoom room;
+    private final @Nullable FileMap map;
 
     /** The rows are charged to the room itself, and each group's pages to a part of it for as long as they are needed. */
-    public RowFetch(OpenFile file, Projection projection, ReadRoom room) {
+    public RowFetch(OpenFile file, Projection projection, @Nullable FileMap map, ReadRoom room) {
+        this.map = map;
         this.file = file;
         this.projection = projection;
         this.heap = file.stored().heapRoom();
@@ -46,13 +51,15 @@ public final class RowFetch {
         }
         List<Wanted> wanted = new ArrayList<>();
         int next = 0;
-        for (Group group : file.footer().groups()) {
+        for (int number = 0; next < positions.length; number++) {
+            Group group = file.footer().groups().get(number);
             int first = next;
             while (next < positions.length && positions[next] < group.firstRow() + group.rows()) {
                 next++;
             }
             if (next > first) {
                 wanted.add(new Wanted(
+                        number,
                         group,
                         Arrays.stream(positions, first, next)
                                 .map(position -> position - group.firstRow())
@@ -64,8 +71,26 @@ public final class RowFetch {
 
     private List<Object[]> fetch(Wanted wanted) {
         try (ReadRoom pages = room.part()) {
-            return fetch(wanted, pages);
+            return map == null ? fetch(wanted, pages) : fetchBy(map, wanted, pages);
         }
+    }
+
+    private List<Object[]> fetchBy(FileMap known, Wanted wanted, ReadRoom pages) {
+        Allowance memory = pages.after(heap);
+        int[] asked = wanted.rows();
+        int[] rows = IntStream.range(0, asked.length)
+                .filter(i -> i == 0 || asked[i] != asked[i - 1])
+                .map(i -> asked[i])
+                .toArray();
+        List<Chunk> chunks = wanted.group().chunks();
+        List<MappedColumn> columns = new ArrayList<>();
+        for (Projection.Source source : projection.sources()) {
+            int leaf = source.leaf().index();
+            columns.add(new MappedColumn(
+                    file, chunks.get(leaf), known.chunks().get(wanted.number() * chunks.size() + leaf), rows, memory));
+        }
+        new MappedReads(file, pages, memory).make(columns, rows.length == 1);
+        return assemble(columns, asked);
     }
 
     private List<Object[]> fetch(Wanted wanted, ReadRoom pages) {
@@ -96,7 +121,7 @@ public final class RowFetch {
         return assemble(columns, wanted.rows());
     }
 
-    private List<Object[]> assemble(List<ColumnFetch> columns, int[] positions) {
+    private List<Object[]> assemble(List<? extends FetchedColumn> columns, int[] positions) {
         List<Object[]> rows = new ArrayList<>(positions.length);
         Cursor[] cursors = new Cursor[columns.size()];
         Allowance rowMemory = room.after(heap);
@@ -116,7 +141,7 @@ public final class RowFetch {
                 uncharged = 0;
             }
         }
-        columns.forEach(ColumnFetch::checkSpan);
+        columns.forEach(FetchedColumn::checkSpan);
         rowMemory.take(uncharged);
         return rows;
     }
