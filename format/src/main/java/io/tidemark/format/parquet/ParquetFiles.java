@@ -241,10 +241,17 @@ public final class ParquetFiles {
         if (map != null) {
             Projection projection = new Projection(source.location(), footer, source.binding(), columns);
             if (map.serves(projection, footer.schema().leaves().size())) {
-                // The map's checksums were taken from checked bytes, so they stand in for the sums of blocks.
+                // The map's checksums stand in for the sums of blocks.
                 OpenFile file =
                         new OpenFile(stored(source), source.size(), source, footer, FileEnd.NONE, scheduler, cache);
-                return new RowFetch(file, projection, map, room).fetch(ascendingPositions);
+                try {
+                    return new RowFetch(file, projection, map, room).fetch(ascendingPositions);
+                } catch (DamagedObjectException damage) {
+                    // A map may be older than the digest, so the digest has the last word.
+                    if (!hasCheapSums(source)) {
+                        throw damage;
+                    }
+                }
             }
         }
         return reader(source, footer, end[0], hasCheapSums(source)).fetch(columns, ascendingPositions, room);

@@ -27,17 +27,9 @@ public record StoredMaps(ObjectStore store, Scheduler scheduler, ReadCache cache
 
     private record Sought(Optional<FileMap> map, long nanos) {}
 
-    /** Differs for any other file, and for this one once it has a digest that a new map would be held to. It hides the path. */
+    /** Differs for any other file. It hides the path, which may hold users' values. */
     public static byte[] identityOf(ParquetSource file) {
-        String text = file.location()
-                + '\0'
-                + file.size()
-                + '\0'
-                + file.etag()
-                + '\0'
-                + file.footerChecksum()
-                + '\0'
-                + file.digest();
+        String text = file.location() + '\0' + file.size() + '\0' + file.etag() + '\0' + file.footerChecksum();
         return ContentDigest.start().digest(text.getBytes(StandardCharsets.UTF_8));
     }
 

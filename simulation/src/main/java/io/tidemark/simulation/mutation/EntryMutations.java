@@ -38,7 +38,7 @@ final class EntryMutations {
                     new Edit(
                             "EntryWindow",
                             "ceiling = entries.getLast();",
-                            "ceiling = Entry.endOf(entries.getLast().key());")),
+                            "ceiling = new Entry(entries.getLast().key(), descending ? Address.BEFORE_ALL : Address.AFTER_ALL);")),
             new Mutation(
                     "leading-equality",
                     "An equality on an index's first columns finds only whole values",
