@@ -231,6 +231,11 @@ public final class ClusterStore implements ObjectStore {
         return host.isEmpty() ? Optional.of("") : host.filter(ingestHosts::contains);
     }
 
+    @Override
+    public Optional<String> endpointOf(String location) {
+        return plain(holder(location)) instanceof S3Store s3 ? s3.endpointOf(location) : Optional.of(FOLDERS);
+    }
+
     /** A folder below {@code tables/} is in every data store, and gets the URI that it has in the main one. */
     @Override
     public boolean keepsChecksums(String location) {
@@ -288,11 +293,12 @@ public final class ClusterStore implements ObjectStore {
         return LOG_FOLDERS.stream().anyMatch(location::startsWith) ? log : main;
     }
 
+    private static ObjectStore plain(ObjectStore store) {
+        return Tenancies.unguarded(store instanceof WatchedStore watched ? watched.unwatched() : store);
+    }
+
     private static Optional<String> remoteHostOf(ObjectStore store) {
-        return Tenancies.unguarded(store instanceof WatchedStore watched ? watched.unwatched() : store)
-                        instanceof S3Store s3
-                ? s3.remoteHost()
-                : Optional.empty();
+        return plain(store) instanceof S3Store s3 ? s3.remoteHost() : Optional.empty();
     }
 
     /** Part of the stored format. The multiplication breaks up the patterns that a CRC gives to similar names. */

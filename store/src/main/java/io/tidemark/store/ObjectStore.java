@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * that does so may still land, even much later.
  */
 public interface ObjectStore extends AutoCloseable {
+    /** The {@linkplain #endpointOf endpoint} of all folders. */
+    String FOLDERS = "";
+
     byte[] get(String location);
 
     /** Fills part of {@code target}. Throws {@link DamagedObjectException} if the object is shorter or has another ETag. */
@@ -65,6 +68,20 @@ public interface ObjectStore extends AutoCloseable {
     /** Names the location's machine, or on AWS its bucket, unless that holds neither the log nor uploads. */
     default Optional<String> sharedEndpointOf(String location) {
         return Optional.of("");
+    }
+
+    /** Names the machine in whose queue a location's requests wait. Empty for a store that has none, as on AWS. */
+    default Optional<String> endpointOf(String location) {
+        return Optional.empty();
+    }
+
+    /** Asks once for an object that is absent, to see how long the store takes. */
+    default void ping(String location) {
+        try {
+            get(location);
+        } catch (MissingObjectException expected) {
+            // That is the answer.
+        }
     }
 
     /** Whether the object's store would itself notice a flipped bit in it, as S3 does and a folder does not. */

@@ -1,160 +1,141 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
-import java.time.Duration;
+import io.tidemark.engine.task.Lane;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
 
-/**
- * Keeps as many requests in flight at one endpoint as it answers without a queue. A queue shows in the time that requests
- * take, against the least that those of their kind have taken. There is always room for one, so all work ends.
- *
- * <p>A nearby store answers so quickly that a busy worker's own delays hide its queue. So it has a ceiling too.
- */
+/** One worker's requests in flight at one endpoint. Each server's {@link Room} steers a limit, and the least holds. */
 final class EndpointLimit {
-    private static final int MOST = 256;
-    /** Times are logarithms here, so that a distant store's long tail does not pass for a queue. */
-    private static final double QUEUED = Math.log(1.25);
+    /** The change of the limit's logarithm for a unit of slack. */
+    private static final double GAIN = 0.15;
 
-    private static final int RECENT_REQUESTS = 16;
-    private static final int REQUESTS_OF_A_LEVEL = 32;
-    /** Against the one place that it gains while all the requests in flight are answered. */
-    private static final int PLACES_LOST = 4;
-    /** A store that is slow even for one request at a time has simply become slower. */
-    private static final double DRIFT = 0.002;
-    /** A time that nothing has confirmed for this long says no more about the store. */
-    private static final long MEMORY_NANOS = Duration.ofMinutes(5).toNanos();
-
-    /**
-     * A distant store's time is mostly travel, and a busy worker adds enough of its own to look like a queue. So there is
-     * always a place for each this much of the quickest kind's time, beyond what a nearby store may take.
-     */
-    private static final double NANOS_FOR_EACH_SURE_PLACE = 1e6;
-
+    private static final int LEAST_FIRST_PLACES = 2;
+    /** A store that takes this long begins with a place for each slot. A slower one's time is mostly travel. */
     private static final double NANOS_OF_A_NEARBY_STORE = 16e6;
-    private static final int MOST_SURE_PLACES = 16;
+    /** Only places in use have been shown to be harmless, so a calm spell must not let the next burst through. */
+    private static final double MOST_PLACES_FOR_EACH_IN_USE = 1.5;
 
-    /** It is added to every time, so that a short queue does not show. */
-    private static final Duration PADDING_AGAINST_LONG_QUEUES = Duration.ofMillis(200);
+    private static final double NANOS_OF_A_BURST = 0.3e9;
+    private static final double MEMORY_OF_USE_NANOS = 20e9;
+    private static final int TIMES_THE_LIMIT_IF_URGENT = 4;
 
-    /** Requests that should take about as long as each other. */
-    record Kind(boolean write, int sizeClass) {
-        private static final int SMALL_BITS = 16;
+    private record Steered(double limit, Room room) {}
 
-        static Kind of(boolean write, long bytes) {
-            return new Kind(write, Long.SIZE - Long.numberOfLeadingZeros(bytes >> SMALL_BITS));
-        }
-    }
-
-    private static final class Level {
-        int requests;
-        double now;
-        double least;
-        long lastSeenNanos;
+    private static final class Line {
+        final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+        int inFlight;
+        boolean urgent;
     }
 
     private final Scheduler scheduler;
-    private final IntSupplier ceilingIfNearby;
-    private final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
-    private final Map<Kind, Level> levels = new HashMap<>();
-    private final long paddingNanos;
-    private final int leastPlaces;
-    private double limit;
-    private double surePlaces;
-    private double quickestLately = Double.MAX_VALUE;
-    private long quickestSeenNanos;
-    private double excess;
+    private final int slots;
+    private final int untimedPlaces;
+    private final Map<String, Steered> byServer = new HashMap<>();
+    private final Map<Lane, Line> lines = new EnumMap<>(Lane.class);
+    private int limit = Integer.MAX_VALUE;
     private int inFlight;
+    private long changedNanos;
+    private double meanInUse;
+    private double mostInUse;
 
-    EndpointLimit(Scheduler scheduler, IntSupplier ceilingIfNearby) {
-        this(scheduler, ceilingIfNearby, 0, 1, 1);
-    }
-
-    private EndpointLimit(
-            Scheduler scheduler, IntSupplier ceilingIfNearby, long paddingNanos, int leastPlaces, int firstPlaces) {
+    /** @param untimedPlaces while no server has timed the endpoint */
+    EndpointLimit(Scheduler scheduler, int slots, int untimedPlaces) {
         this.scheduler = scheduler;
-        this.ceilingIfNearby = ceilingIfNearby;
-        this.paddingNanos = paddingNanos;
-        this.leastPlaces = leastPlaces;
-        this.surePlaces = leastPlaces;
-        this.limit = firstPlaces;
+        this.slots = slots;
+        this.untimedPlaces = untimedPlaces;
+        this.changedNanos = scheduler.nanoTime();
     }
 
-    /** One that begins wide, and that only a queue of about a twentieth of a second narrows. */
-    static EndpointLimit againstLongQueues(Scheduler scheduler, int leastPlaces) {
-        return new EndpointLimit(
-                scheduler, () -> MOST, PADDING_AGAINST_LONG_QUEUES.toNanos(), leastPlaces, MOST_SURE_PLACES);
+    synchronized void heed(String server, Room room) {
+        noteUse();
+        Steered last = byServer.get(server);
+        double first = Math.max(LEAST_FIRST_PLACES, slots * Math.pow(room.allowedNanos() / NANOS_OF_A_NEARBY_STORE, 2));
+        double places;
+        if (room.allowedNanos() == 0) {
+            places = untimedPlaces;
+        } else if (last == null || last.room.allowedNanos() == 0) {
+            places = first;
+        } else {
+            places = Math.clamp(
+                    last.limit * Math.exp(GAIN * (room.slack() - last.room.slack())),
+                    1,
+                    Math.max(first, 1 + MOST_PLACES_FOR_EACH_IN_USE * mostInUse));
+        }
+        byServer.put(server, new Steered(places, room));
+        applyLeast();
     }
 
-    /** The caller must then {@link #leave}. */
-    void enter() {
-        scheduler.await(askForPlace());
+    synchronized void forget(String server) {
+        byServer.remove(server);
+        applyLeast();
     }
 
-    synchronized CompletableFuture<Boolean> askForPlace() {
+    synchronized boolean applies() {
+        return !byServer.isEmpty();
+    }
+
+    synchronized int limit() {
+        return limit;
+    }
+
+    /** The caller must {@link #leave} once it has had its place. */
+    synchronized CompletableFuture<Boolean> askForPlace(Lane lane, boolean urgent) {
         CompletableFuture<Boolean> place = new CompletableFuture<>();
-        waiting.add(place);
+        Line line = lines.computeIfAbsent(lane, _ -> new Line());
+        line.urgent = urgent;
+        line.waiting.add(place);
         admit();
         return place;
     }
 
-    synchronized void leave() {
-        inFlight--;
+    synchronized void leave(Lane lane) {
+        count(lines.computeIfAbsent(lane, _ -> new Line()), -1);
         admit();
     }
 
-    synchronized void took(Kind kind, long nanos) {
-        double time = Math.log(Math.max(1, nanos + paddingNanos));
-        long nowNanos = scheduler.nanoTime();
-        levels.values().removeIf(each -> nowNanos - each.lastSeenNanos > MEMORY_NANOS);
-        Level level = levels.computeIfAbsent(kind, _ -> new Level());
-        level.lastSeenNanos = nowNanos;
-        if (level.requests < REQUESTS_OF_A_LEVEL) {
-            // Growing meanwhile would make a queue seem usual.
-            level.now += (time - level.now) / ++level.requests;
-            level.least = level.now;
-            return;
-        }
-        level.now += (time - level.now) / REQUESTS_OF_A_LEVEL;
-        level.least = Math.min(level.now, level.least + (limit < surePlaces + 1 ? DRIFT : 0));
-        excess += (time - level.least - excess) / RECENT_REQUESTS;
-        double quickest = levels.values().stream()
-                .filter(each -> each.requests == REQUESTS_OF_A_LEVEL)
-                .mapToDouble(each -> each.least)
+    private void applyLeast() {
+        limit = byServer.values().stream()
+                .mapToInt(steered -> steered.room.measuring() ? 1 : (int) steered.limit)
                 .min()
-                .orElseThrow();
-        if (level.least <= quickestLately || nowNanos - quickestSeenNanos > MEMORY_NANOS) {
-            quickestLately = quickest;
-            quickestSeenNanos = nowNanos;
-        }
-        // A store that others keep crowded must not come to pass for a distant one.
-        surePlaces = placesForTravel(paddingNanos > 0 ? quickestLately : quickest);
-        // The square lifts the ceiling quickly with the distance, yet has no step for a store to fall on either side
-        // of.
-        double ceiling =
-                Math.min(MOST, Math.max(Math.pow(placesForTravel(quickestLately), 2), ceilingIfNearby.getAsInt()));
-        double change = excess > QUEUED ? -PLACES_LOST : waiting.isEmpty() ? 0 : 1;
-        limit = Math.min(ceiling, Math.max(surePlaces, limit + change / limit));
-    }
-
-    private double placesForTravel(double time) {
-        return Math.clamp(
-                (Math.exp(time) - paddingNanos - NANOS_OF_A_NEARBY_STORE) / NANOS_FOR_EACH_SURE_PLACE,
-                leastPlaces,
-                MOST_SURE_PLACES);
-    }
-
-    synchronized int limit() {
-        return (int) limit;
+                .orElse(Integer.MAX_VALUE);
+        admit();
     }
 
     private void admit() {
-        for (; inFlight < limit() && !waiting.isEmpty(); inFlight++) {
-            waiting.remove().complete(true);
+        for (Optional<Line> next = nextLine(); next.isPresent(); next = nextLine()) {
+            count(next.get(), 1);
+            next.get().waiting.remove().complete(true);
         }
+    }
+
+    private Optional<Line> nextLine() {
+        return lines.values().stream()
+                .filter(line -> !line.waiting.isEmpty() && hasRoom(line))
+                .min(Comparator.comparingInt(line -> line.inFlight));
+    }
+
+    /** Each lane always has one place, so all work ends, and none waits behind another's long request. */
+    private boolean hasRoom(Line line) {
+        return line.urgent ? line.inFlight / TIMES_THE_LIMIT_IF_URGENT < limit : line.inFlight == 0 || inFlight < limit;
+    }
+
+    private void count(Line line, int change) {
+        noteUse();
+        line.inFlight += change;
+        inFlight += change;
+    }
+
+    private void noteUse() {
+        long passed = scheduler.nanoTime() - changedNanos;
+        changedNanos += passed;
+        meanInUse = inFlight + (meanInUse - inFlight) * Math.exp(-passed / NANOS_OF_A_BURST);
+        mostInUse = Math.max(meanInUse, mostInUse * Math.exp(-passed / MEMORY_OF_USE_NANOS));
     }
 }

@@ -1,69 +1,124 @@
 package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.store.Locations;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
-/** Background work's way to the stores. While commits flow, each endpoint that they use too has an {@link EndpointLimit}. */
+/** One lane's way to the stores. Where the worker has a limit, each request takes a place under it. */
 public final class LimitedStore extends ForwardingStore {
-    public static final int NO_LIMIT = 0;
+    private static final int UPLOAD_STEP_BYTES = 1 << 20;
+    /** Deleting frees blocks, which holds up a disk's other writes. */
+    private static final int DELETES_PER_STEP = 32;
 
     private final Scheduler scheduler;
-    private final IntSupplier ceilingIfNearby;
-    private final Map<String, LimitedEndpoint> endpoints = new ConcurrentHashMap<>();
+    private final WorkerLimits limits;
+    private final Lane lane;
+    private final BooleanSupplier urgent;
 
-    /** @param ceilingIfNearby the most requests in flight at a nearby endpoint, or {@link #NO_LIMIT} to lift every limit */
-    public LimitedStore(ObjectStore inner, Scheduler scheduler, IntSupplier ceilingIfNearby) {
+    /** @param urgent whether callers wait for this lane's work, which then gets more places */
+    public LimitedStore(
+            ObjectStore inner, Scheduler scheduler, WorkerLimits limits, Lane lane, BooleanSupplier urgent) {
         super(inner);
         this.scheduler = scheduler;
-        this.ceilingIfNearby = ceilingIfNearby;
-    }
-
-    /** The least of the limits, or zero while none applies. */
-    public int leastLimit() {
-        return limits()
-                ? endpoints.values().stream()
-                        .mapToInt(endpoint -> endpoint.limit())
-                        .min()
-                        .orElse(0)
-                : 0;
+        this.limits = limits;
+        this.lane = lane;
+        this.urgent = urgent;
     }
 
     @Override
     protected ObjectStore holder(String location) {
-        if (!limits()) {
-            return inner;
-        }
-        return inner.sharedEndpointOf(location)
-                .<ObjectStore>map(name -> endpoints.computeIfAbsent(name, this::endpoint))
+        return inner.endpointOf(location)
+                .<ObjectStore>flatMap(endpoint ->
+                        limits.at(endpoint).map(limit -> new Limited(limit, WorkerLimits.isDisk(inner, endpoint))))
                 .orElse(inner);
     }
 
     @Override
     public void delete(List<String> locations) {
-        if (!limits()) {
-            inner.delete(locations);
-            return;
-        }
         locations.stream()
-                .collect(Collectors.groupingBy(this::holder, LinkedHashMap::new, Collectors.toList()))
-                .forEach(ObjectStore::delete);
+                .collect(Collectors.groupingBy(inner::endpointOf, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .forEach(together -> holder(together.getFirst()).delete(together));
     }
 
-    private boolean limits() {
-        return ceilingIfNearby.getAsInt() != NO_LIMIT;
-    }
+    private final class Limited extends ForwardingStore {
+        private final EndpointLimit limit;
+        private final boolean writesOnly;
 
-    /** A folder has no queue, and a bucket on AWS is no one small machine, however quickly it answers. */
-    private LimitedEndpoint endpoint(String name) {
-        IntSupplier ceiling = distance().near() || Locations.isS3Uri(name) ? () -> Integer.MAX_VALUE : ceilingIfNearby;
-        return new LimitedEndpoint(inner, scheduler, new EndpointLimit(scheduler, ceiling));
+        Limited(EndpointLimit limit, boolean writesOnly) {
+            super(LimitedStore.this.inner);
+            this.limit = limit;
+            this.writesOnly = writesOnly;
+        }
+
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            if (writesOnly && (kind == RequestKind.READ || kind == RequestKind.GET || kind == RequestKind.STAT)) {
+                scheduler.giveWay();
+                return request.get();
+            }
+            takePlace();
+            try {
+                scheduler.giveWay();
+                return request.get();
+            } finally {
+                limit.leave(lane);
+            }
+        }
+
+        @Override
+        public Upload upload(String location) {
+            Upload upload = super.upload(location);
+            return new Upload() {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {
+                    for (int done = 0; done < length; done += UPLOAD_STEP_BYTES) {
+                        sendStep(upload, bytes, offset + done, Math.min(UPLOAD_STEP_BYTES, length - done));
+                    }
+                }
+
+                @Override
+                public void finish() {
+                    upload.finish();
+                }
+
+                @Override
+                public void close() {
+                    upload.close();
+                }
+            };
+        }
+
+        @Override
+        public void delete(List<String> locations) {
+            locations.stream().gather(Gatherers.windowFixed(DELETES_PER_STEP)).forEach(super::delete);
+        }
+
+        /** A folder writes the bytes at once. A bucket gathers them, and the step that sends a part holds its place until that has gone. */
+        private void sendStep(Upload upload, byte[] bytes, int offset, int length) {
+            takePlace();
+            CompletableFuture<?> sent = CompletableFuture.completedFuture(true);
+            try {
+                scheduler.giveWay();
+                sent = upload.send(bytes, offset, length);
+            } finally {
+                sent.whenComplete((_, _) -> limit.leave(lane));
+            }
+        }
+
+        private void takePlace() {
+            scheduler.await(limit.askForPlace(lane, urgent.getAsBoolean()));
+        }
     }
 }

@@ -5,17 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -35,12 +38,18 @@ class LimitedStoreTest {
         }
 
         @Override
-        public Optional<String> sharedEndpointOf(String location) {
-            return Optional.of(location.substring(0, location.indexOf('/'))).filter(name -> !name.equals("apart"));
+        public Optional<String> endpointOf(String location) {
+            return Optional.of(location.substring(0, location.indexOf('/')));
         }
     };
-    private volatile boolean commitsFlow = true;
-    private final ObjectStore store = new LimitedStore(inner, scheduler, () -> commitsFlow ? 1 : LimitedStore.NO_LIMIT);
+    private final SteppingClock clock = new SteppingClock();
+    private final WorkerLimits limits = new WorkerLimits(clock, inner, 1);
+    private final ObjectStore store = new LimitedStore(inner, scheduler, limits, Lane.BUILD, () -> false);
+
+    @BeforeEach
+    void letCommitsFlow() {
+        limits.heed("server", Map.of("a", Room.UNKNOWN, "b", Room.UNKNOWN));
+    }
 
     @AfterEach
     void stop() {
@@ -56,10 +65,28 @@ class LimitedStoreTest {
         CompletableFuture<?> held = scheduler.fork(() -> store.stat("a/x"));
         assertThat(store.stat("b/x")).isEmpty();
         assertThat(scheduler.awaitDone(held, Duration.ofMillis(100))).isFalse();
-        commitsFlow = false;
+        limits.heed("server", Map.of());
         assertThat(store.stat("a/x")).isEmpty();
         answer.complete(new byte[0]);
         held.join();
+    }
+
+    @Test
+    void anotherLaneDoesNotWaitBehindABuild() {
+        var unused = scheduler.fork(() -> store.get("a/slow"));
+        begun.join();
+
+        assertThat(new LimitedStore(inner, scheduler, limits, Lane.QUICK, () -> false).stat("a/x"))
+                .isEmpty();
+    }
+
+    @Test
+    void aSilentServersLimitEnds() {
+        store.stat("a/x");
+        assertThat(limits.least()).isOne();
+
+        clock.sleep(Duration.ofSeconds(4));
+        assertThat(limits.least()).isZero();
     }
 
     @Test

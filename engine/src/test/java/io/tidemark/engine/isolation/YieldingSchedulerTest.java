@@ -2,9 +2,13 @@ package io.tidemark.engine.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.engine.task.Lane;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -89,7 +93,15 @@ class YieldingSchedulerTest {
     @Test
     void storeRequestsAndTheItemsOfAMapGiveWay() {
         standstill.set("a", Duration.ofMillis(100));
-        new LimitedStore(new MemoryStore(), standstill, () -> 7).stat("x");
+        ObjectStore folder = new ForwardingStore(new MemoryStore()) {
+            @Override
+            public Optional<String> endpointOf(String location) {
+                return Optional.of(FOLDERS);
+            }
+        };
+        WorkerLimits limits = new WorkerLimits(clock, folder, 1);
+        limits.heedEverywhere("a");
+        new LimitedStore(folder, standstill, limits, Lane.BUILD, () -> false).stat("x");
         assertThat(clock.seconds()).isEqualTo(0.1);
 
         standstill.set("a", Duration.ofMillis(100));

@@ -37,6 +37,7 @@ public final class S3Store implements ObjectStore {
 
     private final S3Address root;
     private final Optional<String> remoteHost;
+    private final Optional<String> queuingHost;
     private final S3Client client;
     private final S3Reads reads;
 
@@ -48,6 +49,13 @@ public final class S3Store implements ObjectStore {
         this.remoteHost = endpoint == null
                 ? Optional.of("s3://" + root.bucket())
                 : Optional.of(endpoint.getHost()).filter(host -> !Loopback.isHost(host));
+        this.queuingHost =
+                Optional.ofNullable(endpoint).map(URI::getHost).filter(host -> !host.endsWith(".amazonaws.com"));
+    }
+
+    @Override
+    public Optional<String> endpointOf(String location) {
+        return queuingHost;
     }
 
     /** Names the machine behind the endpoint, or on AWS the bucket. Empty for this machine. */

@@ -147,6 +147,16 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public Optional<String> endpointOf(String location) {
+        return inner.endpointOf(location);
+    }
+
+    @Override
+    public void ping(String location) {
+        run(RequestKind.STAT, 0, () -> holder(location).ping(location));
+    }
+
+    @Override
     public boolean keepsChecksums(String location) {
         return inner.keepsChecksums(location);
     }

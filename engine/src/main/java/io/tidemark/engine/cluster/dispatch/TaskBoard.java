@@ -6,6 +6,7 @@ import io.tidemark.engine.cluster.dispatch.Shares.Spread;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
+import io.tidemark.engine.isolation.StoreQueues;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Leases a server's tasks to the workers that poll it. All of this is soft state: the first completion wins, a silent
  * worker's tasks go to others, and a slow or {@linkplain Attempts failed} task is run again.
  */
-public final class TaskBoard {
+public final class TaskBoard implements StoreQueues.Workers {
     public static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskBoard.class);
@@ -42,8 +43,8 @@ public final class TaskBoard {
     /** Among many workers, the second copy of some slow task lands on a slow worker too. */
     private static final int MAX_COPIES = 3;
 
-    /** Each takes two messages for each write. */
-    private static final int MOST_WORKERS_THAT_STAND_STILL = 16;
+    private static final Duration LEAST_BETWEEN_NEWS = Duration.ofMillis(100);
+    private static final Duration BETWEEN_NEWS_FOR_EACH_WORKER = Duration.ofMillis(5);
 
     private final Scheduler scheduler;
     private final Shares shares;
@@ -98,24 +99,25 @@ public final class TaskBoard {
 
     /** For a worker on another machine. */
     Message.Assignments poll(Message.Poll poll) {
-        return poll(poll, false);
+        return poll(poll, false, false);
     }
 
-    public Message.Assignments poll(Message.Poll poll, boolean besideServer) {
+    /** @param forNews the reply is wanted soon, even if it has no tasks */
+    public Message.Assignments poll(Message.Poll poll, boolean besideServer, boolean forNews) {
         CompletableFuture<Map<Long, Ticket>> reply = new CompletableFuture<>();
         WorkerState seat;
         boolean standsStill;
         boolean busy;
         synchronized (this) {
-            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, writes, scheduler.nanoTime()));
+            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, scheduler.nanoTime()));
             if (poll.sequence() <= seat.sequence) {
-                return new Message.Assignments(List.of(), 0, false, 0);
+                return new Message.Assignments(List.of(), 0, false, 0, null);
             }
             seat.sequence = poll.sequence();
             shares.slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
-            seat.besideServer = besideServer;
+            seat.mostSlots = Math.max(seat.mostSlots, poll.slots());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
             // A lease that the worker doesn't list was in a reply that got lost.
@@ -124,10 +126,10 @@ public final class TaskBoard {
                     .toList()
                     .forEach(id -> giveUp(seat, id).attempts.lost(seat, scheduler.nanoTime()));
             fill(seat, Spread.EVEN);
-            standsStill = seats.size() <= MOST_WORKERS_THAT_STAND_STILL && !shares.anyIsBehind();
+            standsStill = besideServer && !shares.anyIsBehind();
             busy = !seat.leases.isEmpty();
         }
-        awaitNews(seat, reply, standsStill && busy);
+        awaitNews(seat, reply, standsStill && busy, forNews ? betweenNews() : POLL_WAIT);
         boolean behind;
         long standstillNanos = standsStill ? writes.standstill().toNanos() : 0;
         synchronized (this) {
@@ -144,13 +146,14 @@ public final class TaskBoard {
                         .toList(),
                 writes.commitsPerSecond(),
                 behind,
-                standstillNanos);
+                standstillNanos,
+                null);
     }
 
     /** A write only wakes the poll, so it never waits for this board. */
-    private void awaitNews(WorkerState seat, CompletableFuture<?> tasks, boolean alsoOfWrites) {
+    private void awaitNews(WorkerState seat, CompletableFuture<?> tasks, boolean alsoOfWrites, Duration longest) {
         if (!alsoOfWrites) {
-            scheduler.awaitDone(tasks, POLL_WAIT);
+            scheduler.awaitDone(tasks, longest);
             return;
         }
         CompletableFuture<Boolean> stop = new CompletableFuture<>();
@@ -159,7 +162,7 @@ public final class TaskBoard {
                 stop.complete(true);
             }
         })) {
-            scheduler.awaitDone(CompletableFuture.anyOf(tasks, stop), POLL_WAIT);
+            scheduler.awaitDone(CompletableFuture.anyOf(tasks, stop), longest);
         }
     }
 
@@ -296,6 +299,25 @@ public final class TaskBoard {
 
     public synchronized int running(Lane lane) {
         return shares.queue(lane).running();
+    }
+
+    @Override
+    public synchronized boolean haveTasks() {
+        return running(Lane.QUICK) > 0 || haveLongTasks();
+    }
+
+    @Override
+    public synchronized boolean haveLongTasks() {
+        return running(Lane.BUILD) + running(Lane.UPKEEP) + running(Lane.READ) + queued(Lane.QUICK) > 0
+                || seats.values().stream().anyMatch(seat -> seat.slots < seat.mostSlots);
+    }
+
+    @Override
+    public synchronized Duration betweenNews() {
+        return Duration.ofNanos(Math.clamp(
+                BETWEEN_NEWS_FOR_EACH_WORKER.toNanos() * seats.size(),
+                LEAST_BETWEEN_NEWS.toNanos(),
+                POLL_WAIT.toNanos()));
     }
 
     private Ticket release(WorkerState seat, long leaseId) {

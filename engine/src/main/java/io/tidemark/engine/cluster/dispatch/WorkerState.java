@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.dispatch;
 
-import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.task.Lane;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,9 +14,6 @@ final class WorkerState {
     /** Quick tasks mostly wait for the store, so even one slot can have two beside it. */
     private static final int LEAST_QUICK_TASKS = 2;
 
-    /** Stops come too late for a write that meets a build on all cores (journal/builds-raised-commit-p99.md). */
-    private static final int SLOTS_FOR_EACH_BUILD_TASK_BESIDE_COMMITS = 4;
-
     record Lease(Ticket ticket, long startNanos) {}
 
     final Map<Long, Lease> leases = new LinkedHashMap<>();
@@ -28,12 +24,11 @@ final class WorkerState {
     final WorkerBackoff standing;
     long sequence = -1;
     int slots;
+    /** With fewer on offer, other servers' tasks have the rest. */
+    int mostSlots;
 
     @Nullable
     String url;
-
-    /** It has the server's machine. */
-    boolean besideServer;
 
     long heardNanos;
     long restUntilNanos;
@@ -43,10 +38,7 @@ final class WorkerState {
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
-    private final WritesInFlight writes;
-
-    WorkerState(String worker, WritesInFlight writes, long nowNanos) {
-        this.writes = writes;
+    WorkerState(String worker, long nowNanos) {
         this.worker = worker;
         standing = new WorkerBackoff(worker);
         restUntilNanos = nowNanos;
@@ -54,12 +46,6 @@ final class WorkerState {
     }
 
     boolean hasRoom(Lane lane) {
-        if (lane == Lane.BUILD
-                && besideServer
-                && writes.commitsPerSecond() > 0
-                && running(lane) >= Math.ceilDiv(slots, SLOTS_FOR_EACH_BUILD_TASK_BESIDE_COMMITS)) {
-            return false;
-        }
         return lane.takesSlot() ? busySlots() < slots : running(lane) < Math.max(LEAST_QUICK_TASKS, slots);
     }
 

@@ -2,12 +2,15 @@ package io.tidemark.engine.cluster.rpc;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.isolation.Room;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +61,21 @@ public sealed interface Message {
     record Report(String worker, long task, Result result) implements Message {}
 
     /**
-     * @param commitsPerSecond the ingest that requests should leave room for, or zero if they need no limit
-     * @param upkeepIsBehind its requests are then not limited, as no limit may let a tail grow for good
+     * @param commitsPerSecond the ingest that requests should leave room for, if there are no rooms
+     * @param upkeepIsBehind its requests then get more places, as no limit may let a tail grow for good
      * @param standstillNanos how long to wait for writes in flight, unless a later reply says otherwise
+     * @param rooms at the endpoints that need a limit; null below their feature level
      */
-    record Assignments(List<Assignment> tasks, int commitsPerSecond, boolean upkeepIsBehind, long standstillNanos) {}
+    record Assignments(
+            List<Assignment> tasks,
+            int commitsPerSecond,
+            boolean upkeepIsBehind,
+            long standstillNanos,
+            @Since(Room.FEATURE_LEVEL) @Nullable Map<String, Room> rooms) {
+        public Assignments with(Map<String, Room> known) {
+            return new Assignments(tasks, commitsPerSecond, upkeepIsBehind, standstillNanos, known);
+        }
+    }
 
     record Assignment(long id, Lane lane, byte[] task) {}
 

@@ -16,6 +16,9 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.index.KeptEntries;
+import io.tidemark.engine.isolation.Room;
+import io.tidemark.engine.isolation.StoreQueues;
+import io.tidemark.engine.isolation.Writers;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.tail.KeptHashes;
@@ -48,6 +51,7 @@ public final class Server implements AutoCloseable {
     private final ServerDirectory directory;
     private final HostedTables tables;
     private final StepDownPolicy stepDown;
+    private final StoreQueues queues;
     private final TableMaker maker;
     private final FileRoom fileRoom;
     private final RepeatedCreations creations;
@@ -82,6 +86,7 @@ public final class Server implements AutoCloseable {
                 memory);
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
+        this.queues = new StoreQueues(node.scheduler(), node.store(), host.board());
         this.maker = new TableMaker(host, tables);
 
         this.creations = new RepeatedCreations(host, tables);
@@ -102,6 +107,9 @@ public final class Server implements AutoCloseable {
         });
         host.lifetime().repeat("Judging the stores", StepDownPolicy.INTERVAL, stepDown::review);
         host.lifetime().repeat("Reviewing tasks", REVIEW_INTERVAL, host.board()::review);
+        queues.watch(
+                host.lifetime(),
+                () -> Writers.of(knownTables(), host.node().scheduler().nowMillis()));
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
         host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
     }
@@ -224,11 +232,13 @@ public final class Server implements AutoCloseable {
     }
 
     public TableReader reader(String table) {
+        queues.noteLookup();
         return open(table).reader();
     }
 
     /** As by name, but never that of a later table of the name. */
     public TableReader reader(TableState table) {
+        queues.noteLookup();
         return tables.hosted(table.id()).reader();
     }
 
@@ -361,7 +371,13 @@ public final class Server implements AutoCloseable {
                 yield true;
             }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
-            case Message.Poll poll -> host.board().poll(poll, Machines.areOne(host.url(), poll.url()));
+            case Message.Poll poll -> {
+                Message.Assignments reply =
+                        host.board().poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed());
+                yield host.placement().membership().agreedLevel() < Room.FEATURE_LEVEL
+                        ? reply
+                        : reply.with(queues.rooms());
+            }
             case Message.Report report -> {
                 Message.Report heard = MissingFileCheck.at(report, host.node().store());
                 host.board().report(OutputCheck.at(heard, host.board(), host.node()));

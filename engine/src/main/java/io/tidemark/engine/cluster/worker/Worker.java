@@ -42,7 +42,7 @@ public final class Worker implements AutoCloseable {
         this.node = node;
         this.name = name + "#" + node.scheduler().uniqueName().substring(0, 8);
         this.slots = slots;
-        this.lanes = new Lanes(node, forTasks, cached);
+        this.lanes = new Lanes(node, slots, forTasks, cached);
         this.lifetime = new Lifetime(node.scheduler());
     }
 

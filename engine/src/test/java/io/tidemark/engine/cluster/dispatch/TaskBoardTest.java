@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -185,26 +184,18 @@ class TaskBoardTest {
     }
 
     @Test
-    void whileCommitsFlowABuildGetsAQuarterOfTheSlotsOnTheServersMachine() {
+    void whileCommitsFlowABuildKeepsItsSlotsOnTheServersMachine() {
         writes.commitEnds();
         writes.commitEnds();
         submit(Lane.BUILD, 100);
         submit(Lane.UPKEEP, 2);
 
-        List<Message.Assignment> beside = pollBeside(Set.of());
-
-        assertThat(beside).filteredOn(task -> task.lane() == Lane.BUILD).hasSize(3);
-        assertThat(beside).filteredOn(task -> task.lane() == Lane.UPKEEP).hasSize(2);
-        assertThat(poll("elsewhere")).hasSize(10);
-
-        pass(Duration.ofSeconds(3));
-        assertThat(pollBeside(beside.stream().map(Message.Assignment::id).collect(Collectors.toSet())))
-                .hasSize(5);
-    }
-
-    private List<Message.Assignment> pollBeside(Set<Long> running) {
-        return board.poll(new Message.Poll("beside", sequence++, 10, running, null), true)
+        List<Message.Assignment> beside = board.poll(
+                        new Message.Poll("beside", sequence++, 10, Set.of(), null), true, false)
                 .tasks();
+
+        assertThat(beside).filteredOn(task -> task.lane() == Lane.BUILD).hasSize(8);
+        assertThat(beside).filteredOn(task -> task.lane() == Lane.UPKEEP).hasSize(2);
     }
 
     @Test
@@ -288,15 +279,14 @@ class TaskBoardTest {
     }
 
     @Test
-    void aLargeClusterDoesNotStandStill() {
+    void aWorkerOnAnotherMachineDoesNotStandStill() {
         Set<Long> running = oneTaskOn("worker");
         writes.partBegins();
-        IntStream.range(0, 15).forEach(i -> poll("other" + i));
         assertThat(standstill("worker", running)).isPositive();
 
-        poll("seventeenth");
-
-        assertThat(standstill("worker", running)).isZero();
+        assertThat(board.poll(new Message.Poll("worker", sequence++, 10, running, null))
+                        .standstillNanos())
+                .isZero();
     }
 
     @Test
@@ -348,7 +338,7 @@ class TaskBoardTest {
     }
 
     private Duration standstill(String worker, Set<Long> running) {
-        return Duration.ofNanos(board.poll(new Message.Poll(worker, sequence++, 10, running, null))
+        return Duration.ofNanos(board.poll(new Message.Poll(worker, sequence++, 10, running, null), true, false)
                 .standstillNanos());
     }
 

@@ -24,14 +24,14 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class LanesTest {
     private static final Message.Assignments STOP =
-            new Message.Assignments(List.of(), 7, false, Duration.ofMinutes(5).toNanos());
-    private static final Message.Assignments GO = new Message.Assignments(List.of(), 7, false, 0);
+            new Message.Assignments(List.of(), 7, false, Duration.ofMinutes(5).toNanos(), null);
+    private static final Message.Assignments GO = new Message.Assignments(List.of(), 7, false, 0, null);
 
     private final ThreadLocal<Boolean> lowered = ThreadLocal.withInitial(() -> false);
     private final SystemScheduler scheduler = new SystemScheduler(() -> lowered.set(true));
     private final ObjectStore stores = new ForwardingStore(new MemoryStore()) {
         @Override
-        public Optional<String> sharedEndpointOf(String location) {
+        public Optional<String> endpointOf(String location) {
             return Optional.of(location).filter("upload"::equals);
         }
     };
@@ -43,6 +43,7 @@ class LanesTest {
                     (_, _, _) -> new byte[0],
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT),
+            4,
             scheduler,
             UnaryOperator.identity());
     private final NodeContext build = lanes.contextOf(Lane.BUILD);
@@ -53,20 +54,18 @@ class LanesTest {
     }
 
     @Test
-    void aWriteOnAnotherMachineHoldsOnlyTheRequestsToItsStores() {
+    void aWriteOnAnotherMachineHoldsNothing() {
         lanes.heed("server", false, STOP);
 
-        CompletableFuture<?> request = scheduler.fork(() -> build.store().stat("upload"));
         build.scheduler().giveWay();
-        assertThat(build.store().stat("data")).isEmpty();
-        assertWaitsUntilLifted(request, false);
+        assertThat(build.store().stat("upload")).isEmpty();
     }
 
     @Test
-    void aWriteOnThisMachineHoldsTheTasksToo() {
+    void aWriteOnThisMachineHoldsTheTasks() {
         lanes.heed("server", true, STOP);
 
-        assertWaitsUntilLifted(scheduler.start(build.scheduler()::giveWay), true);
+        assertWaitsUntilLifted(scheduler.start(build.scheduler()::giveWay));
     }
 
     @Test
@@ -78,16 +77,16 @@ class LanesTest {
     }
 
     private boolean forksAtLowPriority(Lane lane, boolean behind) {
-        lanes.heed("server", true, new Message.Assignments(List.of(), 7, behind, 0));
+        lanes.heed("server", true, new Message.Assignments(List.of(), 7, behind, 0, null));
         CompletableFuture<Boolean> seen = new CompletableFuture<>();
         lanes.start(lane, () -> lanes.contextOf(lane).scheduler().start(() -> seen.complete(lowered.get())))
                 .join();
         return seen.join();
     }
 
-    private void assertWaitsUntilLifted(CompletableFuture<?> held, boolean besideServer) {
+    private void assertWaitsUntilLifted(CompletableFuture<?> held) {
         assertThat(scheduler.awaitDone(held, Duration.ofMillis(100))).isFalse();
-        lanes.heed("server", besideServer, GO);
+        lanes.heed("server", true, GO);
         held.join();
     }
 }

@@ -1,0 +1,112 @@
+package io.tidemark.engine.isolation;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.Lifetime;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * A server's watch on the queues that commits would wait in. A worker cannot time them itself, since its own load would
+ * hide them or pass for them (journal/steering-by-the-queue.md).
+ */
+public final class StoreQueues {
+    private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
+    private static final Duration BETWEEN_PINGS = Duration.ofMillis(20);
+    private static final Duration BETWEEN_PINGS_OF_A_MEASURE = Duration.ofMillis(4);
+    private static final Duration BETWEEN_ANY_TWO_PINGS = Duration.ofMillis(2);
+    private static final Duration LONG_REQUEST = Duration.ofMillis(100);
+    private static final long LOOKUP_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** What a server knows of its workers. */
+    public interface Workers {
+        boolean haveTasks();
+
+        /** Those that can crowd a store for longer than a moment. */
+        boolean haveLongTasks();
+
+        Duration betweenNews();
+    }
+
+    private final Scheduler scheduler;
+    private final ObjectStore store;
+    private final EndpointsInUse endpoints;
+    private final Workers workers;
+    private final Map<String, QueueGauge> gauges = new HashMap<>();
+    private volatile Map<String, QueueGauge> inUse = Map.of();
+    private volatile long lookupsUntilNanos;
+
+    public StoreQueues(Scheduler scheduler, ObjectStore store, Workers workers) {
+        this.scheduler = scheduler;
+        this.store = store;
+        this.endpoints = new EndpointsInUse(store);
+        this.workers = workers;
+        this.lookupsUntilNanos = scheduler.nanoTime();
+    }
+
+    public void watch(Lifetime lifetime, Supplier<List<Writers>> writers) {
+        lifetime.repeat("Finding the stores in use", BETWEEN_REVIEWS, () -> review(writers.get()));
+        lifetime.repeat("Timing the stores in use", this::untilNextPings, this::ping);
+    }
+
+    public void noteLookup() {
+        lookupsUntilNanos = scheduler.nanoTime() + LOOKUP_MEMORY_NANOS;
+    }
+
+    /** By endpoint. Any other needs no limit. */
+    public Map<String, Room> rooms() {
+        Map<String, Room> rooms = new TreeMap<>();
+        inUse.forEach((endpoint, gauge) -> rooms.put(endpoint, gauge.room()));
+        return rooms;
+    }
+
+    /** Whether the rooms change from moment to moment. */
+    public boolean areTimed() {
+        List<QueueGauge> timed = timed();
+        return !timed.isEmpty() && (workers.haveTasks() || timed.stream().anyMatch(QueueGauge::isMeasuring));
+    }
+
+    private void review(List<Writers> writers) {
+        Map<String, QueueGauge> found = new TreeMap<>();
+        endpoints.find(writers, lookupsUntilNanos - scheduler.nanoTime() > 0).forEach((endpoint, use) -> {
+            QueueGauge gauge = gauges.computeIfAbsent(endpoint, _ -> new QueueGauge(scheduler, store, use));
+            gauge.setUse(use);
+            found.put(endpoint, gauge);
+        });
+        inUse = found;
+    }
+
+    private void ping() {
+        List<QueueGauge> timed = timed();
+        boolean anyTask = !timed.isEmpty() && workers.haveTasks();
+        boolean longTasks = anyTask && workers.haveLongTasks();
+        for (QueueGauge gauge : timed) {
+            if (anyTask) {
+                gauge.measureIfDue(workers.betweenNews().plus(LONG_REQUEST));
+            }
+            if (longTasks || gauge.isMeasuring()) {
+                gauge.ping();
+            }
+        }
+    }
+
+    private Duration untilNextPings() {
+        List<QueueGauge> timed = timed();
+        Duration wanted = timed.stream().anyMatch(QueueGauge::isMeasuring) ? BETWEEN_PINGS_OF_A_MEASURE : BETWEEN_PINGS;
+        return timed.isEmpty()
+                ? BETWEEN_REVIEWS
+                : Collections.max(List.of(wanted, BETWEEN_ANY_TWO_PINGS.multipliedBy(timed.size())));
+    }
+
+    private List<QueueGauge> timed() {
+        return inUse.entrySet().stream()
+                .filter(endpoint -> !WorkerLimits.isDisk(store, endpoint.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+}

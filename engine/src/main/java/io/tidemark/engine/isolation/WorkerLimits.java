@@ -1,0 +1,89 @@
+package io.tidemark.engine.isolation;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A worker's limit at each endpoint where some server's commits could wait. */
+public final class WorkerLimits {
+    private static final long NEWS_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
+    /** One nearly fills a disk, and a commit's sync waits for all of them (journal/yielding-to-ingest.md). */
+    private static final int WRITES_AT_A_DISK = 2;
+
+    private record News(Function<String, Optional<Room>> roomAt, long untilNanos) {}
+
+    private final Scheduler scheduler;
+    private final ObjectStore store;
+    private final int slots;
+    private final Map<String, News> byServer = new HashMap<>();
+    private final Map<String, EndpointLimit> limits = new HashMap<>();
+
+    public WorkerLimits(Scheduler scheduler, ObjectStore store, int slots) {
+        this.scheduler = scheduler;
+        this.store = store;
+        this.slots = slots;
+    }
+
+    /** A ping would not show its queue, which only writes wait in. */
+    static boolean isDisk(ObjectStore store, String endpoint) {
+        return endpoint.equals(ObjectStore.FOLDERS) && store.distance().near();
+    }
+
+    /** Replaces that server's last word. */
+    public void heed(String server, Map<String, Room> rooms) {
+        heed(server, endpoint -> Optional.ofNullable(rooms.get(endpoint)));
+    }
+
+    /** For a server that has commits, but below {@link Room#FEATURE_LEVEL} cannot say where. */
+    public void heedEverywhere(String server) {
+        heed(server, _ -> Optional.of(Room.UNKNOWN));
+    }
+
+    /** The least of the limits, or zero while none applies. */
+    public synchronized int least() {
+        forgetSilentServers();
+        return limits.values().stream()
+                .filter(EndpointLimit::applies)
+                .mapToInt(EndpointLimit::limit)
+                .min()
+                .orElse(0);
+    }
+
+    synchronized Optional<EndpointLimit> at(String endpoint) {
+        forgetSilentServers();
+        return Optional.of(limits.computeIfAbsent(endpoint, this::newLimit)).filter(EndpointLimit::applies);
+    }
+
+    private synchronized void heed(String server, Function<String, Optional<Room>> roomAt) {
+        News news = new News(roomAt, scheduler.nanoTime() + NEWS_LIFE_NANOS);
+        byServer.put(server, news);
+        limits.forEach((endpoint, limit) -> tell(limit, endpoint, server, news));
+    }
+
+    private EndpointLimit newLimit(String endpoint) {
+        EndpointLimit limit =
+                new EndpointLimit(scheduler, slots, isDisk(store, endpoint) ? WRITES_AT_A_DISK : 1 + slots / 2);
+        byServer.forEach((server, news) -> tell(limit, endpoint, server, news));
+        return limit;
+    }
+
+    private static void tell(EndpointLimit limit, String endpoint, String server, News news) {
+        news.roomAt.apply(endpoint).ifPresentOrElse(room -> limit.heed(server, room), () -> limit.forget(server));
+    }
+
+    private void forgetSilentServers() {
+        long now = scheduler.nanoTime();
+        for (Map.Entry<String, News> heard : List.copyOf(byServer.entrySet())) {
+            if (heard.getValue().untilNanos - now < 0) {
+                String server = heard.getKey();
+                byServer.remove(server);
+                limits.values().forEach(limit -> limit.forget(server));
+            }
+        }
+    }
+}
