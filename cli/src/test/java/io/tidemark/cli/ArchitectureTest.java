@@ -100,9 +100,9 @@ class ArchitectureTest {
     void onlyCheckpointsKnowHowFilesAreKept() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(FileSet|CheckpointForm).*")
+                .haveNameNotMatching(".*\\.(FileSet|CheckpointForm|PagePlan|FilePacking|LiveFiles|Mirror|FileRoom).*")
                 .should()
-                .callMethod(FileSet.class, "byId")
+                .callMethod(FileSet.class, "loose")
                 .check(CLASSES);
     }
 

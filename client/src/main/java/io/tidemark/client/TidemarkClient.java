@@ -150,6 +150,16 @@ public final class TidemarkClient implements AutoCloseable {
         return table(name);
     }
 
+    /** Both are 0 unless the server knows of a large take-in that is under way. */
+    public record FollowProgress(long takenFiles, long expectedFiles) {}
+
+    /** Call it while another thread waits in {@link #follow}. */
+    public FollowProgress followProgress(String name) {
+        JsonNode reply = get("/v1/follows/" + Call.escape(name));
+        return new FollowProgress(
+                reply.path("taken_files").asLong(), reply.path("expected_files").asLong());
+    }
+
     /** A handle; no request is made. */
     public Table table(String name) {
         return new Table(servers, scheduler, store, name, givenInstants);

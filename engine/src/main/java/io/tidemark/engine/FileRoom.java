@@ -7,21 +7,30 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.TableState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 
 /**
- * How many more files the servers can take in. Each server holds the list of files of every open table, and a take-in is
- * one record that each must decode, so the smallest heap decides. The figures are in journal/room-for-files.md.
+ * How many more files the servers can take in. Each server holds the list of files of every open table, so the smallest heap decides. The figures are in journal/room-for-files.md.
  */
 public final class FileRoom {
+    /** In a run's list of files, and in what lookups derive from that. As much again allows for passing work. */
+    private static final long BYTES_IN_AN_INDEX = 24;
+
+    /** While it is not packed. */
     public static final long BYTES_OF_A_FILE = 1024;
+
     public static final long BYTES_OF_A_FOLLOWED_FILE = 1536;
     /** Until its record is applied, a new file is also in a listing, a request and that record's encodings. */
     public static final long BYTES_OF_TAKING_A_FILE = 2048;
@@ -50,11 +59,27 @@ public final class FileRoom {
 
     /** The most that one request may add. A quarter of the heap is left for all else, since caches give way. */
     public long mostFiles() {
-        long held = openTables.get().stream()
-                .mapToLong(table -> weightOf(table.files())
-                        * (table.following() == null ? BYTES_OF_A_FILE : BYTES_OF_A_FOLLOWED_FILE))
-                .sum();
+        long held = openTables.get().stream().mapToLong(FileRoom::bytesOf).sum();
         return Math.max(0, smallestHeapBytes.getAsLong() / 4 * 3 - held) / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+    }
+
+    /** How far the take-in of a followed table has come, if this server has it open. The table may not have its name yet. */
+    public Optional<Intake> intakeOf(String table) {
+        return openTables.get().stream()
+                .filter(state -> state.name().equals(table))
+                .flatMap(state -> Stream.ofNullable(state.files().intakeOf(Intake.FOLLOWER)))
+                .max(Comparator.comparingInt(Intake::files));
+    }
+
+    private static long bytesOf(TableState table) {
+        FileSet files = table.files();
+        return weightOf(files.loose()) * (table.following() == null ? BYTES_OF_A_FILE : BYTES_OF_A_FOLLOWED_FILE)
+                + files.everyPage()
+                        .mapToLong(page -> page.files().bytes().length
+                                + page.remaining()
+                                        * BYTES_IN_AN_INDEX
+                                        * (table.indexes().size() + 1))
+                        .sum();
     }
 
     /** How many files with a usual path take as much heap as this one. */
@@ -67,16 +92,16 @@ public final class FileRoom {
     }
 
     /** Every commit of files asks, so a sample must do. */
-    private static long weightOf(FileSet files) {
-        int count = files.stored().files();
+    private static long weightOf(TreePMap<Long, DataFile> loose) {
+        int count = loose.size();
         if (count < FEW_FILES) {
             return count;
         }
         return Math.round(count
                 * LongStream.range(0, SAMPLES_OF_A_TABLE)
-                        .mapToObj(i -> files.between(i * files.nextId() / SAMPLES_OF_A_TABLE, files.nextId())
-                                .findFirst())
-                        .flatMap(Optional::stream)
+                        .mapToObj(i -> loose.ceilingEntry(loose.firstKey()
+                                        + i * (loose.lastKey() - loose.firstKey()) / SAMPLES_OF_A_TABLE)
+                                .getValue())
                         .mapToDouble(file -> weightOf(file.source().location()))
                         .average()
                         .orElse(1));
@@ -144,6 +169,7 @@ public final class FileRoom {
                 + " files at once, since the smallest server has a heap of " + (smallestHeapBytes.getAsLong() >> 20)
                 + " MiB and the open tables hold " + held + " files. Give every server more memory, or take in fewer"
                 + " files at a time. A file needs " + ((BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE) >> 10)
-                + " KiB while it is taken in, and " + (BYTES_OF_A_FILE >> 10) + " KiB afterwards.");
+                + " KiB while it is taken in, and " + (BYTES_OF_A_FILE >> 10)
+                + " KiB until it is packed to a tenth of that.");
     }
 }

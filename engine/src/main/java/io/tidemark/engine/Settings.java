@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.PackedFiles;
 import java.util.Map;
 
 /**
@@ -29,6 +30,7 @@ import java.util.Map;
  * @param openTables a server that has this many tables open closes the idle ones
  * @param idleMillis the least time with no request after which a table is idle
  * @param digestMillis how long a table has had no build before the sums of its new files are taken
+ * @param pageFiles the files in a page of a table's list, up to the default. A table with under twice as many has no pages.
  */
 public record Settings(
         long upkeepMillis,
@@ -50,7 +52,8 @@ public record Settings(
         long spreadPages,
         long openTables,
         long idleMillis,
-        long digestMillis) {
+        long digestMillis,
+        long pageFiles) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -73,10 +76,15 @@ public record Settings(
             64,
             8,
             5000,
-            10_000);
+            10_000,
+            PackedFiles.MOST_FILES);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    public int filesPerPage() {
+        return (int) Math.min(pageFiles, PackedFiles.MOST_FILES);
+    }
 
     /** Overrides settings by their names in snake case. */
     public Settings with(Map<String, String> overrides) {

@@ -173,11 +173,15 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
+        return joined(folder, limit, store -> store.list(folder, limit));
+    }
+
+    private List<ObjectInfo> joined(String folder, int limit, Function<ObjectStore, List<ObjectInfo>> listing) {
         if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
-            return holder(folder).list(folder, limit);
+            return listing.apply(holder(folder));
         }
         return holdersBelow(folder).stream()
-                .flatMap(store -> store.list(folder, limit).stream()
+                .flatMap(store -> listing.apply(store).stream()
                         .filter(info -> store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
                 .sorted(Comparator.comparing(ObjectInfo::location))
                 .limit(limit)
@@ -186,9 +190,7 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public List<ObjectInfo> listAfter(String folder, String after, int limit) {
-        return folder.isEmpty() || folder.startsWith(TABLES)
-                ? ObjectStore.super.listAfter(folder, after, limit)
-                : holder(folder).listAfter(folder, after, limit);
+        return joined(folder, limit, store -> store.listAfter(folder, after, limit));
     }
 
     @Override

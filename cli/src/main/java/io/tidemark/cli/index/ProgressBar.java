@@ -12,7 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 
 /** A build's phase, pace and time left. On a terminal it is one line, redrawn; in a log, a line now and then. */
-final class ProgressBar {
+public final class ProgressBar {
     private static final int WIDTH = 20;
     private static final long LOG_GAP_NANOS = Duration.ofSeconds(5).toNanos();
     private static final long RATE_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
@@ -25,7 +25,7 @@ final class ProgressBar {
     private String loggedPhase = "";
     private long loggedNanos;
 
-    ProgressBar(Terminal terminal) {
+    public ProgressBar(Terminal terminal) {
         this.terminal = terminal;
     }
 
@@ -34,8 +34,12 @@ final class ProgressBar {
         try {
             return index.awaitReady(status -> bar.show(status, System.nanoTime()));
         } finally {
-            terminal.err().print(terminal.interactive() ? CLEAR_LINE : "");
+            bar.clear();
         }
+    }
+
+    public void clear() {
+        terminal.err().print(terminal.interactive() ? CLEAR_LINE : "");
     }
 
     void show(IndexStatus status, long nanos) {
@@ -43,7 +47,11 @@ final class ProgressBar {
             return;
         }
         String phase = Objects.requireNonNullElse(status.phase(), "building");
-        String line = bar(status) + " " + phase + pace(status, nanos);
+        show(percent(status), phase, pace(status, nanos), nanos);
+    }
+
+    public void show(int percent, String phase, String detail, long nanos) {
+        String line = bar(percent) + " " + phase + detail;
         if (terminal.interactive()) {
             terminal.err().print(CLEAR_LINE + line);
         } else if (!phase.equals(loggedPhase) || nanos - loggedNanos >= LOG_GAP_NANOS) {
@@ -57,10 +65,9 @@ final class ProgressBar {
         return status.rowsTotal() == 0 ? 0 : (int) Math.min(100, 100 * status.rowsDone() / status.rowsTotal());
     }
 
-    private static String bar(IndexStatus status) {
-        int filled = percent(status) * WIDTH / 100;
-        return String.format(
-                Locale.ROOT, "[%s%s] %3d%%", "#".repeat(filled), ".".repeat(WIDTH - filled), percent(status));
+    private static String bar(int percent) {
+        int filled = percent * WIDTH / 100;
+        return String.format(Locale.ROOT, "[%s%s] %3d%%", "#".repeat(filled), ".".repeat(WIDTH - filled), percent);
     }
 
     /** Progress comes a task at a time, so the pace is taken between its steps. */

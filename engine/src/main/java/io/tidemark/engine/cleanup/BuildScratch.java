@@ -7,6 +7,7 @@ import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
@@ -90,13 +91,17 @@ final class BuildScratch {
                                 SoundPieces.keep(term, indexId, segment, piece -> !hasExpiredEntries(halted, piece)));
                 retainedWhenClean.put(indexId, retainedFiles(halted, index));
             }
-            NamedObjects.of(term.confirmedState()).forEach(needed::add);
+            needed.addAll(NamedObjects.among(term.confirmedState(), written));
         });
         return written.stream().filter(location -> !needed.contains(location)).toList();
     }
 
     private static long retainedFiles(TableState state, Index index) {
-        return state.retainedFiles(0, index.plan().fileIds()).count();
+        long end = index.plan().fileIds();
+        return state.files().count(0, end)
+                - state.files()
+                        .between(0, end, FileQuery.removedThrough(state.horizon()))
+                        .count();
     }
 
     private static boolean hasExpiredEntries(TableState state, Segment segment) {

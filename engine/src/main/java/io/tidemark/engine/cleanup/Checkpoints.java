@@ -126,7 +126,8 @@ public final class Checkpoints {
     private void write(Head head) {
         // Slices shrink faster than the interval, so that a low setting divides even a tiny table.
         double slots = (double) term.settings().checkpointSlots();
-        last = timeline.log().writeCheckpoint(head, (int) Math.min(slots * slots, TableLog.SLICE_ENTRIES));
+        last = timeline.log()
+                .writeCheckpoint(head, (int) Math.min(slots * slots, TableLog.SLICE_ENTRIES), term.scheduler());
         writtenInstant = head.state().instant();
         lastNanos = term.scheduler().nanoTime();
     }

@@ -49,6 +49,7 @@ public final class Cleanup {
     private final BuildScratch builds;
     private final Listings listings;
     private final InstantAges ages;
+    private final FilePacking packing;
     private volatile long oldestOpenUpload = Long.MAX_VALUE;
 
     public Cleanup(Term term, IndexJobs indexes) {
@@ -56,11 +57,13 @@ public final class Cleanup {
         this.indexes = indexes;
         this.listings = new Listings(term);
         this.ages = new InstantAges(term);
+        this.packing = new FilePacking(term);
         this.builds = new BuildScratch(term, ages);
     }
 
     public void start() {
         ages.passOnEarly();
+        packing.start();
     }
 
     /** Objects that neither the state at an instant nor a later one names. */
@@ -94,19 +97,27 @@ public final class Cleanup {
         TableState state = term.confirmedState();
         return new Doomed(
                 state.instant(),
-                Stream.concat(incoming.stream().filter(garbageOf(state)), scratch.stream())
+                Stream.concat(incoming.stream().filter(garbageAmong(state, incoming)), scratch.stream())
                         .toList());
     }
 
-    private static Predicate<String> garbageOf(TableState state) {
-        Garbage garbage = new Garbage(state);
+    private static Predicate<String> garbageAmong(TableState state, List<String> listed) {
+        Set<String> garbage = Set.copyOf(new Garbage(state).among(listed));
         String incoming = state.paths().incoming();
-        return location -> garbage.includes(location)
+        return location -> garbage.contains(location)
                 || (location.startsWith(incoming) && AbandonedFiles.checksAUsedFile(location, state.ledger()));
+    }
+
+    /** Takes expired files out of their pages. The background leaves a few to {@link #eraseLeftovers}. */
+    public void repack(Effort effort) {
+        if (term.state().files().keepsExpiredPaths()) {
+            packing.round(effort != Effort.BACKGROUND);
+        }
     }
 
     /** Erases what no listing shows, and the values that are left of expired files' paths. */
     public void eraseLeftovers(Effort effort) {
+        repack(Effort.REQUESTED);
         NodeContext node = term.node();
         TableState state = term.confirmedState();
         node.store().delete(StaleManifests.find(node, state, term::confirmedState));
@@ -205,6 +216,7 @@ public final class Cleanup {
             term.lifetime()
                     .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
             new ReleasedFiles(term.node(), state.paths()).add(state, expiring);
+            listings.expect(state, expiring);
             term.scheduler()
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
@@ -263,7 +275,7 @@ public final class Cleanup {
     }
 
     private Doomed mark(TableState state, List<String> incoming, Effort effort) {
-        Predicate<String> garbage = garbageOf(state);
+
         List<String> uploads = listUploads(state, effort);
         oldestOpenUpload = uploads.stream()
                 .flatMap(location -> state.paths().uploadOf(location).stream())
@@ -274,12 +286,15 @@ public final class Cleanup {
         List<String> work = listings.of(state, state.paths().work(), effort);
         List<String> plans = listings.of(state, state.paths().plans(), effort);
         List<String> iceberg = listings.of(state, state.paths().iceberg(), effort);
+        List<String> listed = Stream.of(uploads, work, plans, iceberg, incoming)
+                .flatMap(List::stream)
+                .toList();
+        Predicate<String> garbage = garbageAmong(state, listed);
         Set<String> oldCopies = oldCopiesOfRows(state, plans);
         Set<String> ofLostHistory = ofLostHistory(state, plans);
         return new Doomed(
                 state.instant(),
-                Stream.of(uploads, work, plans, iceberg, incoming)
-                        .flatMap(List::stream)
+                listed.stream()
                         .filter(location -> garbage.test(location)
                                 || oldCopies.contains(location)
                                 || ofLostHistory.contains(location))

@@ -39,6 +39,7 @@ public final class DroppedTableObjects {
                 // Another server may be writing the same checkpoint.
                 write -> !(write.target() instanceof String target)
                         || !target.startsWith(TableLog.folderOf(paths.tableId()))
-                        || timeline.log().isTrimmedBy(head.slot(), target));
+                        || timeline.log().isTrimmedBy(head.slot(), target)
+                        || timeline.log().isPageLeftBy(head.state(), target));
     }
 }

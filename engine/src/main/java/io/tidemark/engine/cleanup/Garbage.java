@@ -4,27 +4,32 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Which of a table's objects neither a state nor any later one can name. */
 public final class Garbage {
     private final TableState state;
     private final TablePaths paths;
-    private final Set<String> named;
 
     public Garbage(TableState state) {
         this.state = state;
         this.paths = state.paths();
-        this.named = NamedObjects.of(state).collect(Collectors.toSet());
+    }
+
+    public boolean includes(String location) {
+        return !among(List.of(location)).isEmpty();
+    }
+
+    List<String> among(List<String> locations) {
+        List<String> closed = locations.stream().filter(this::cannotBeAdded).toList();
+        Set<String> named = NamedObjects.among(state, closed);
+        return closed.stream().filter(location -> !named.contains(location)).toList();
     }
 
     /** Age plays no part: an object goes only once a record has made its commit impossible. */
-    public boolean includes(String location) {
-        if (named.contains(location)) {
-            return false;
-        }
+    boolean cannotBeAdded(String location) {
         if (location.startsWith(paths.incoming())) {
             return !state.ledger().canStillCommit(location);
         }

@@ -2,11 +2,13 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.FilePage;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -18,12 +20,23 @@ import org.jspecify.annotations.Nullable;
  * round, which has another salt.
  *
  * @param named the ascending hashes of their locations
+ * @param after where a stretch of at most {@code limit} objects begins, or null for the whole folder
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record ListUnnamed(String folder, long salt, long[] named) implements Task<ListUnnamed.Found> {
+public record ListUnnamed(
+        String folder,
+        long salt,
+        long[] named,
+        @Since(FilePage.FEATURE_LEVEL) @Nullable String after,
+        @Since(FilePage.FEATURE_LEVEL) int limit)
+        implements Task<ListUnnamed.Found> {
     /** @param unavailable why the folder could not be listed. Another worker would wait for the same store. */
     public record Found(
             List<String> locations, int listed, @Nullable String unavailable) {}
+
+    public ListUnnamed(String folder, long salt, long[] named) {
+        this(folder, salt, named, null, 0);
+    }
 
     static ListUnnamed of(String folder, long salt, Stream<String> named) {
         return new ListUnnamed(
@@ -38,7 +51,9 @@ public record ListUnnamed(String folder, long salt, long[] named) implements Tas
     @Override
     public Found run(NodeContext node) {
         try {
-            List<ObjectInfo> all = node.store().list(folder, Integer.MAX_VALUE);
+            List<ObjectInfo> all = after == null
+                    ? node.store().list(folder, Integer.MAX_VALUE)
+                    : node.store().listAfter(folder, after, limit);
             return new Found(
                     all.stream()
                             .map(ObjectInfo::location)

@@ -8,26 +8,55 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
-/** Lists a table's folders for cleanup. A worker lists a long one, and sends back only what may be garbage. */
+/** Lists a table's folders for cleanup. A worker lists a long one, and sends back only what may be garbage. Of a huge one, each round takes a stretch. */
 final class Listings {
     /** By default a folder is long from 4,096 objects, or five requests. */
     private static final int TASK_ROWS_PER_OBJECT = 1024;
 
+    /** By default a stretch has 131,072 objects. */
+    private static final int PAGES_PER_STRETCH = 64;
+
+    private static final int PASSES_PER_PERIOD_OF_ERASURE = 4;
+
     private final Term term;
+    private final Map<String, String> stretchEnds = new ConcurrentHashMap<>();
+    private final Set<String> expired = new ConcurrentSkipListSet<>();
     private final Map<String, Integer> lastLengths = new ConcurrentHashMap<>();
 
     Listings(Term term) {
         this.term = term;
     }
 
-    /** At least those objects that the state does not name. Throws {@code unavailable} if a store of the folder is away. */
+    /** These files are about to expire, and should not wait for their stretch. */
+    void expect(TableState state, List<DataFile> files) {
+        if (isHuge(state)) {
+            files.stream()
+                    .map(file -> file.source().location())
+                    .filter(location -> location.startsWith(state.paths().root()))
+                    .forEach(expired::add);
+        }
+    }
+
+    /** At least those objects that the state does not name, or in a huge folder some of them. Throws {@code unavailable} if a store of the folder is away. */
     List<String> of(TableState state, String folder, Effort effort) {
+        if (isHuge(state)
+                && List.of(state.paths().work(), state.paths().uploads()).contains(folder)) {
+            return ofHuge(state, folder, effort);
+        }
         long longFrom = Math.ceilDiv(term.settings().taskRows(), TASK_ROWS_PER_OBJECT) + 1;
         if (lastLengths.getOrDefault(folder, 0) < longFrom || term.board().slots() == 0) {
             int limit = term.board().slots() == 0 ? Integer.MAX_VALUE : Math.toIntExact(longFrom);
@@ -37,14 +66,66 @@ final class Listings {
                 return first.stream().map(ObjectInfo::location).toList();
             }
         }
-        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
-            ListUnnamed.Found found = job.await(job.run(
-                    ListUnnamed.of(folder, job.pin(), NamedObjects.of(state)), new TaskGroup(Lane.UPKEEP, true)));
-            if (found.unavailable() instanceof String why) {
-                throw ErrorCode.UNAVAILABLE.error(why);
+        ListUnnamed.Found found = onAWorker(
+                pin -> ListUnnamed.of(folder, pin, NamedObjects.of(state, FileQuery.without(FileTrait.OUTSIDE_STORE))),
+                effort);
+        lastLengths.put(folder, found.listed());
+        return found.locations();
+    }
+
+    private boolean isHuge(TableState state) {
+        return state.files().pages().values().stream()
+                        .filter(page -> !page.files().allHave(FileTrait.OUTSIDE_STORE))
+                        .count()
+                > PAGES_PER_STRETCH;
+    }
+
+    /** A term begins at a random name, since terms may be too short for a pass. Names begin with a hash. */
+    private List<String> ofHuge(TableState state, String folder, Effort effort) {
+        Set<String> found = expired.stream()
+                .filter(location -> location.startsWith(folder))
+                .collect(Collectors.toCollection(TreeSet::new));
+        expired.removeAll(found);
+        int stretch = PAGES_PER_STRETCH * term.settings().filesPerPage();
+        double share = (double) PASSES_PER_PERIOD_OF_ERASURE
+                * term.settings().cleanMillis()
+                / (state.header().retention().eraseSeconds() * 1000 + 1);
+        double wanted = effort == Effort.PURGE || share >= 1
+                ? Double.POSITIVE_INFINITY
+                : Math.max(stretch, share * state.files().stored().files());
+        String start = stretchEnds.computeIfAbsent(
+                folder, _ -> folder + term.scheduler().uniqueName());
+        String after = start;
+        boolean wrapped = false;
+        for (long seen = 0; seen < wanted && !(wrapped && after.compareTo(start) >= 0); ) {
+            ListUnnamed task = new ListUnnamed(folder, 0, new long[0], after, stretch);
+            List<String> listed = (term.board().slots() == 0
+                            ? available(task.run(term.node()))
+                            : onAWorker(_ -> task, effort))
+                    .locations();
+            Set<String> named = NamedObjects.among(state, listed);
+            listed.stream().filter(location -> !named.contains(location)).forEach(found::add);
+            seen += listed.size();
+            if (listed.size() < stretch && wrapped) {
+                break;
             }
-            lastLengths.put(folder, found.listed());
-            return found.locations();
+            wrapped |= listed.size() < stretch;
+            after = listed.size() < stretch ? folder : listed.getLast();
         }
+        stretchEnds.put(folder, after);
+        return List.copyOf(found);
+    }
+
+    private ListUnnamed.Found onAWorker(LongFunction<ListUnnamed> taskOfPin, Effort effort) {
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, effort.patience())) {
+            return available(job.await(job.run(taskOfPin.apply(job.pin()), new TaskGroup(Lane.UPKEEP, true))));
+        }
+    }
+
+    private static ListUnnamed.Found available(ListUnnamed.Found found) {
+        if (found.unavailable() instanceof String why) {
+            throw ErrorCode.UNAVAILABLE.error(why);
+        }
+        return found;
     }
 }

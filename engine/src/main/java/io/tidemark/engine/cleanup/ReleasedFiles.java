@@ -13,6 +13,7 @@ import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
@@ -160,7 +161,8 @@ public record ReleasedFiles(NodeContext node, TablePaths paths) {
     boolean mayHaveHadPathValues(TableState state) {
         return !PathColumns.of(state.header().properties()).isEmpty()
                 || state.files()
-                        .with(FileTrait.OUTSIDE_STORE)
+                        .matching(FileQuery.with(FileTrait.WITH_SIGN_IN_PATH)
+                                .and(FileQuery.with(FileTrait.OUTSIDE_STORE)))
                         .anyMatch(file -> hasValues(file.source().location()))
                 || !node.store().list(paths.released(), 1).isEmpty();
     }

@@ -88,6 +88,15 @@ public final class StagedTables {
                 .map(id -> new TablePaths(id).incoming());
     }
 
+    /** The other tables that were made for this one's name, and have not been dropped. */
+    public Stream<TableState> rivalsOf(TableState table) {
+        return entries().stream()
+                .filter(entry -> entry.name.equals(table.name()) && !entry.id.equals(table.id()))
+                .map(Entry::id)
+                .distinct()
+                .flatMap(id -> undropped(id).stream());
+    }
+
     /** For one thread at a time. Returns the creations that are too old, and were committed but have no name. */
     public List<TableState> round() {
         if (searchedNanos.isEmpty()

@@ -20,6 +20,8 @@ import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.DuplicatesCounted;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FilesCovered;
+import io.tidemark.timeline.change.FilesPacked;
+import io.tidemark.timeline.change.FilesStaged;
 import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.change.IndexLimited;
 import io.tidemark.timeline.change.IndexPlanned;
@@ -39,6 +41,9 @@ import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -47,8 +52,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -57,6 +63,7 @@ import java.util.stream.Stream;
  */
 public record Unerased(NodeContext node, TableState state) {
     private static final int MOST_SLOTS_TO_READ = 100;
+    private static final int FILES_ASKED_AT_ONCE = 1 << 18;
     private static final String PURGE = "run `tidemark clean --purge`";
     /** Records that take no file and no index entry out of the state. */
     private static final Set<Class<? extends Change>> KEEPING_VALUES = Set.of(
@@ -84,6 +91,7 @@ public record Unerased(NodeContext node, TableState state) {
             SegmentCut.class,
             DuplicatesCounted.class,
             FilesSummed.class,
+            FilesStaged.class,
             KeysMoved.class,
             ReceiptsArchived.class);
 
@@ -123,7 +131,7 @@ public record Unerased(NodeContext node, TableState state) {
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
     public Stream<Holder> all(boolean purge) {
         List<OldVersion> versions = eraseOldVersions(purge ? Long.MAX_VALUE : 0);
-        Set<String> named = NamedObjects.of(state).collect(Collectors.toSet());
+        Predicate<String> named = NamedObjects.test(state);
         return joined(List.of(
                 () -> versions.stream().map(old -> holder(old.location(), Reason.OLD_VERSION, 0, old.why())),
                 this::indexes,
@@ -144,19 +152,19 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** Spares what the table needs: if somebody has deleted that, its old version is the way back. */
     public List<OldVersion> eraseOldVersions(long deletedByMillis) {
-        Set<String> needed = NamedObjects.of(state).collect(Collectors.toSet());
+        Predicate<String> needed = NamedObjects.test(state);
         return Stream.of(
                         state.paths().root(),
                         state.paths().incoming(),
                         TableLog.folderOf(state.id()),
                         Witness.folderOf(state.id()))
-                .flatMap(folder -> node.store().eraseOldVersions(folder, deletedByMillis, needed::contains).stream())
+                .flatMap(folder -> node.store().eraseOldVersions(folder, deletedByMillis, needed).stream())
                 .toList();
     }
 
     private Stream<Holder> dataFiles(boolean outsideStore) {
         return state.files()
-                .all()
+                .matching(FileQuery.with(FileTrait.REMOVED).or(FileQuery.with(FileTrait.WITH_VECTOR)))
                 .filter(file -> file.source().outsideStore() == outsideStore)
                 .filter(file -> file.removed() ? ReleasedFiles.mayHoldErasedRows(state, file) : file.deadRows() > 0)
                 .map(file -> file.removed()
@@ -174,13 +182,11 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Stream<Holder> released() {
         // A file that was indexed afresh is in the table again, under another id.
-        Set<String> seen = state.files()
-                .all()
-                .map(file -> file.source().location())
-                .collect(Collectors.toCollection(HashSet::new));
+        FilesByLocation inTable = new FilesByLocation(state.files(), FileQuery.with(FileTrait.OUTSIDE_STORE));
+        Set<String> seen = new HashSet<>();
         return new ReleasedFiles(node, state.paths())
                 .remaining()
-                .filter(file -> seen.add(file.location()))
+                .filter(file -> !inTable.has(file.location()) && seen.add(file.location()))
                 .map(file -> file.location().endsWith("/")
                         ? holder(
                                 file.location(),
@@ -237,12 +243,12 @@ public record Unerased(NodeContext node, TableState state) {
     }
 
     /** What the state names is accounted for by the state. */
-    private Stream<Holder> unnamed(Set<String> named) {
+    private Stream<Holder> unnamed(Predicate<String> named) {
         Garbage garbage = new Garbage(state);
         return Stream.of(state.paths().incoming(), state.paths().root())
                 .flatMap(folder -> node.store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location)
-                .filter(location -> !named.contains(location))
+                .filter(location -> !named.test(location))
                 .flatMap(location -> judge(location, garbage).stream());
     }
 
@@ -268,8 +274,8 @@ public record Unerased(NodeContext node, TableState state) {
         if (location.startsWith(paths.iceberg())) {
             // Metadata has no values but those in paths.
             return Optional.of(pathValuesIn(location))
-                    .filter(_ ->
-                            garbage.includes(location) && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
+                    .filter(_ -> garbage.cannotBeAdded(location)
+                            && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
         }
         boolean cleaned = location.startsWith(paths.incoming())
                 || paths.pinOf(location).isPresent()
@@ -283,7 +289,7 @@ public record Unerased(NodeContext node, TableState state) {
                         : "it is no object of Tidemark's: delete it yourself"));
     }
 
-    private Stream<Holder> unfinished(Set<String> named) {
+    private Stream<Holder> unfinished(Predicate<String> named) {
         return new UnfinishedWrites(node, state)
                 .withOtherBytes(named)
                 .map(write -> new Holder(
@@ -314,7 +320,7 @@ public record Unerased(NodeContext node, TableState state) {
         return state.indexes().values().stream()
                 .filter(index -> index.reason() instanceof String reason
                         && ReleasedFiles.hasValues(reason)
-                        && state.retainedFiles()
+                        && state.retainedFiles(FileQuery.ANY)
                                 .noneMatch(file -> reason.contains(file.source().location())))
                 .map(index -> holder(
                         TableLog.folderOf(state.id()),
@@ -328,12 +334,14 @@ public record Unerased(NodeContext node, TableState state) {
     }
 
     private Stream<Holder> log() {
-        boolean clean = new TableLog(node.store(), state.id())
-                .holdsOnly(
-                        change -> KEEPING_VALUES.contains(change.getClass())
-                                || (change instanceof Cleaned cleaned
-                                        && cleaned.expiredFiles().isEmpty()),
-                        MOST_SLOTS_TO_READ);
+        boolean clean = !state.files().keepsExpiredPaths()
+                && new TableLog(node.store(), state.id())
+                        .holdsOnly(
+                                change -> KEEPING_VALUES.contains(change.getClass())
+                                        || (change instanceof FilesPacked packed && !packed.erases())
+                                        || (change instanceof Cleaned cleaned
+                                                && cleaned.expiredFiles().isEmpty()),
+                                MOST_SLOTS_TO_READ);
         return clean
                 ? Stream.empty()
                 : Stream.of(holder(
@@ -351,10 +359,14 @@ public record Unerased(NodeContext node, TableState state) {
         if (!mayBeOfFirstRelease) {
             return Stream.empty();
         }
-        List<String> locations =
-                state.files().all().map(file -> file.source().location()).toList();
-        long inState = locations.size()
-                - new TakenFiles(node, state, () -> state).untaken(locations).size();
+        TakenFiles receipts = new TakenFiles(node, state, () -> state);
+        long inState = state.files()
+                .all()
+                .map(file -> file.source().location())
+                .gather(Gatherers.windowFixed(FILES_ASKED_AT_ONCE))
+                .mapToLong(locations ->
+                        locations.size() - receipts.untaken(locations).size())
+                .sum();
         long taken = state.ledger().takenIn().size()
                 + state.ledger().runs().stream().mapToLong(ReceiptRun::count).sum();
         return taken <= inState + new ReleasedFiles(node, state.paths()).count()

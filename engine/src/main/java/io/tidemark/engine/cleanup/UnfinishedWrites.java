@@ -6,7 +6,7 @@ import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What killed writers leave of a table's objects. Discarding a write that still runs only makes it fail. */
@@ -20,7 +20,9 @@ record UnfinishedWrites(NodeContext node, TableState state) {
         long checkpoint = log.latestCheckpointSlot();
         node.store().discardUnfinished(folders(), write -> {
             if (write.target() instanceof String target) {
-                if (garbage.includes(target) || log.isTrimmedBy(checkpoint, target)) {
+                if (garbage.includes(target)
+                        || log.isTrimmedBy(checkpoint, target)
+                        || log.isPageLeftBy(state, target)) {
                     return true;
                 }
                 if (state.paths().pinOf(target).isPresent()
@@ -33,14 +35,14 @@ record UnfinishedWrites(NodeContext node, TableState state) {
     }
 
     /** Leaves out what is a second name of an object in use, and the log's records of the present. */
-    Stream<Unfinished> withOtherBytes(Set<String> named) {
+    Stream<Unfinished> withOtherBytes(Predicate<String> named) {
         TableLog log = new TableLog(node.store(), state.id());
         long checkpoint = log.latestCheckpointSlot();
         return node.store().discardUnfinished(folders(), _ -> false).stream()
                 .filter(write -> !(write.target() instanceof String target)
                         || (target.startsWith(TableLog.folderOf(state.id()))
-                                ? log.isTrimmedBy(checkpoint, target)
-                                : !named.contains(target)
+                                ? log.isTrimmedBy(checkpoint, target) || log.isPageLeftBy(state, target)
+                                : !named.test(target)
                                         && !target.startsWith(state.paths().ages())));
     }
 

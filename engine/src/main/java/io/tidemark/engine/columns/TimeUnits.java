@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.util.Collection;
@@ -137,7 +138,8 @@ public final class TimeUnits {
         Map<Use, Long> noted = noted(table);
         Map<String, String> notes = new TreeMap<>();
         if ((unchecked || !foreign.isEmpty())
-                && (!noted.isEmpty() || table.retainedFiles().anyMatch(TimeUnits::isOld))) {
+                && (!noted.isEmpty()
+                        || table.retainedFiles(FileTrait.OF_FIRST_REVISION).anyMatch(TimeUnits::isOld))) {
             Map<Use, Long> found = read(table, foreign);
             if (unchecked) {
                 join(found, unknownAmong(table, inputs.stream(), uses(table).keySet()));
@@ -200,7 +202,9 @@ public final class TimeUnits {
     }
 
     private Map<Use, Long> ofOldFiles(TableState table) {
-        List<DataFile> old = table.retainedFiles().filter(TimeUnits::isOld).toList();
+        List<DataFile> old = table.retainedFiles(FileTrait.OF_FIRST_REVISION)
+                .filter(TimeUnits::isOld)
+                .toList();
         if (old.size() > FILES_SAMPLED && noted(table).isEmpty()) {
             List<DataFile> sample = IntStream.range(0, FILES_SAMPLED)
                     .mapToObj(i -> old.get((int) ((long) i * (old.size() - 1) / (FILES_SAMPLED - 1))))

@@ -179,9 +179,11 @@ public final class TableJobs {
         Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
         if (effort == Effort.BACKGROUND) {
             sweepBehindACheckpoint(doomed);
+            cleanup.repack(effort);
         } else {
             // The store may be full, and a checkpoint would take the room of the reserve.
             cleanup.sweep(doomed);
+            cleanup.repack(effort);
             cleanRounds.run(checkpoints::replaceLog);
         }
         if (effort == Effort.PURGE) {

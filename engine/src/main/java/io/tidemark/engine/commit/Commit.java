@@ -138,7 +138,7 @@ public record Commit(
             return reject(term, schema, claim, copy, unusable);
         }
         try {
-            Outcome outcome = term.record(committed);
+            Outcome outcome = new StagedCommit(term, committed).record();
             if (outcome.recorded()) {
                 ifRecorded.run();
             }

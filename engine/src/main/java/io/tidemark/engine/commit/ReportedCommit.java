@@ -1,9 +1,11 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.timeline.state.Ledger;
@@ -45,8 +47,12 @@ public record ReportedCommit(Commit commit) implements Command {
                             .map(part -> PartToken.parse(part).name())
                             .toList(),
                     files);
-            return leader.term().state().ledger().tookAt(claim, instant);
+            return new TakenFiles(leader.term().node(), leader.term().state(), leader.term()::confirmedState)
+                    .tookAt(claim, instant);
         } catch (TidemarkException notCommittable) {
+            if (notCommittable.code() == ErrorCode.UNAVAILABLE) {
+                throw notCommittable;
+            }
             return false;
         }
     }

@@ -4,6 +4,8 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -32,7 +34,13 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
 
     /** Groups of files, each to become one. */
     List<List<DataFile>> choose(Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
-        List<DataFile> files = state.filesAt(state.instant())
+        FileQuery joinable = effort == Effort.REQUESTED
+                ? smallFiles(settings)
+                : FileQuery.with(FileTrait.NOT_IMPORTED).and(smallFiles(settings));
+        List<DataFile> files = state.filesAt(
+                        state.instant(),
+                        effort == Effort.PURGE ? FileQuery.ANY : joinable.or(FileQuery.with(FileTrait.WITH_VECTOR)))
+                .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
                 .filter(state.tail()::isLevelWithLog)
                 .filter(readable)
                 .toList();
@@ -127,6 +135,11 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
 
     private double cost(DataFile file) {
         return Math.max(share(file, settings), 1.0 / MOST_INPUTS);
+    }
+
+    static FileQuery smallFiles(Settings settings) {
+        return FileQuery.smallerThan(
+                Math.ceilDiv(settings.fileRows(), SMALL_FRACTION), Math.ceilDiv(settings.fileBytes(), SMALL_FRACTION));
     }
 
     private static boolean small(DataFile file, Settings settings) {

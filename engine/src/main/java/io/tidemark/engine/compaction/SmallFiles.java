@@ -2,6 +2,8 @@ package io.tidemark.engine.compaction;
 
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.util.stream.Stream;
 
@@ -59,7 +61,7 @@ public final class SmallFiles {
     static Stream<DataFile> of(Term term) {
         return term.state()
                 .files()
-                .newestFirst()
+                .newestFirst(FileQuery.with(FileTrait.NOT_IMPORTED).and(CompactionPlan.smallFiles(term.settings())))
                 .filter(file -> !file.removed() && CompactionPlan.joinable(file, term.settings()));
     }
 }

@@ -13,12 +13,18 @@ import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,9 +38,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +54,9 @@ final class Mirror {
     private static final int MOST_STEPS = 128;
     private static final double ENTRIES_PER_TASK = 20_000;
 
-    static final int FOOTERS_PER_TASK = 4_000;
+    static final int FOOTERS_PER_TASK = PackedFiles.MOST_FILES;
+    private static final int LISTING_TASKS_AT_ONCE = 16;
+    private static final int FILES_LOOKED_AT_AT_ONCE = 1 << 18;
     private static final int QUICK_FOOTERS = 256;
 
     private static final long FIRST_LEAD = 1_000;
@@ -71,8 +81,10 @@ final class Mirror {
     /** Whether a comparison may leave its deletes for later. */
     private boolean mayDefer;
 
+    /** What a try before this one had staged, until a round is recorded. */
+    private @Nullable Intake earlierTry;
+
     private String layoutOfFooters = "";
-    private @Nullable LiveFiles live;
 
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
@@ -119,6 +131,16 @@ final class Mirror {
         }
     }
 
+    /** Returns whether it has completed the take-in of an earlier snapshot. */
+    private boolean resumeTakeIn(SourceHead head) {
+        earlierTry = StagedFiles.earlierTry(term);
+        return earlierTry != null
+                && head.find(earlierTry.plan().snapshotId()).orElse(null) instanceof SourceSnapshot begun
+                && begun.id() != head.current().id()
+                && passing.tryFirst(begun.id(), () -> reconcile(head, new Turn(begun, begun.timeMillis(), true)))
+                        .isEmpty();
+    }
+
     /** Whether the next round would read the key columns again, while an index is being built that spares it that. */
     boolean gainsByWaiting() {
         return IndexedDeletes.willServe(term.state(), costlyKeys);
@@ -135,7 +157,9 @@ final class Mirror {
     void takeIn(SourceHead head) {
         mayDefer = Follower.isAtLevel4(term.state());
         try {
-            reconcile(head, Lineage.current(head));
+            if (!resumeTakeIn(head)) {
+                reconcile(head, Lineage.current(head));
+            }
         } finally {
             mayDefer = false;
         }
@@ -155,8 +179,11 @@ final class Mirror {
 
     /** For a table that has reached the current snapshot. */
     void retakeChangedFiles(SourceHead head) {
-        List<LiveFiles.Entry> changed =
-                new StaleFiles(term.node(), term.state()).unproven(List.copyOf(live().byLocation()));
+        StaleFiles stale = new StaleFiles(term.node(), term.state());
+        Set<Long> changed = live().gather(Gatherers.windowFixed(FILES_LOOKED_AT_AT_ONCE))
+                .flatMap(some -> stale.unproven(some).stream())
+                .map(LiveFiles.Entry::id)
+                .collect(Collectors.toSet());
         if (!changed.isEmpty()) {
             retake(head, entriesOf(head.current(), layoutOf(head)), changed);
         }
@@ -168,23 +195,21 @@ final class Mirror {
      * @param entries the snapshot's, from a census
      * @param replaced the ids of files to take in afresh
      */
-    void mend(SourceHead head, List<SourceFile> entries, Set<Long> replaced) {
-        retake(
-                head,
-                entries,
-                live().byLocation().stream()
-                        .filter(entry -> replaced.contains(entry.id()))
-                        .toList());
+    void mend(SourceHead head, Listing entries, Set<Long> replaced) {
+        retake(head, entries, replaced);
     }
 
     /** Once for each table, which is new or has reached the current snapshot. No file is indexed again. */
     void learnSpellings(SourceHead head) {
         Map<SourceFile.Key, Deque<Long>> ids = new HashMap<>();
-        live().byLocation()
-                .forEach(entry -> ids.computeIfAbsent(entry.key(), _ -> new ArrayDeque<>(1))
-                        .add(entry.id()));
+        live().forEach(entry ->
+                ids.computeIfAbsent(entry.key(), _ -> new ArrayDeque<>(1)).add(entry.id()));
         Map<Long, Long> spellings = new TreeMap<>();
-        for (SourceFile file : ids.isEmpty() ? List.<SourceFile>of() : entriesOf(head.current(), head.layout(true))) {
+        List<SourceFile> entries = new ArrayList<>();
+        if (!ids.isEmpty()) {
+            entriesOf(head.current(), head.layout(true)).reader().accept(entries::addAll);
+        }
+        for (SourceFile file : entries) {
             Provenance provenance = file.provenance();
             if (ids.get(new SourceFile.Key(file.location(), null, provenance.withSpelling(0)))
                             instanceof Deque<Long> same
@@ -194,10 +219,9 @@ final class Mirror {
             }
         }
         term.record(new PathsSpelled(spellings));
-        live = null;
     }
 
-    private void retake(SourceHead head, List<SourceFile> entries, List<LiveFiles.Entry> changed) {
+    private void retake(SourceHead head, Listing entries, Set<Long> changed) {
         long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
         reconcile(head, new Turn(head.current(), sinceMillis, false), entries, changed);
         expireEarlierSnapshots();
@@ -253,48 +277,65 @@ final class Mirror {
         List<Difference> differences =
                 workers.run(new FindChanges(layoutOf(head), snapshots), true).list();
         differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
-        if (differences.isEmpty() || live().haveAnyAddedBy(differences)) {
+        if (differences.isEmpty()
+                || outgrowsHeap(differences)
+                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
             return 0;
         }
         inspect(head, differences.stream().flatMap(difference -> difference.added().stream()));
-        return follow(head, steps, differences, false) ? differences.size() : 0;
+        return follow(head, steps, differences, false, 0) ? differences.size() : 0;
     }
 
     private void reconcile(SourceHead head, Turn turn) {
-        List<SourceFile> entries = entriesOf(turn.snapshot(), layoutOf(head));
-        room.during(
-                entries.stream().filter(SourceFile::holdsRows).count()
-                        - term.state().files().live().files(),
-                () -> {
-                    reconcile(head, turn, entries, List.of());
-                    return true;
+        reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), Set.of());
+    }
+
+    private boolean outgrowsHeap(List<Difference> differences) {
+        return differences.stream()
+                                .mapToLong(step -> dataFilesIn(step.added()) - dataFilesIn(step.removed()))
+                                .sum()
+                        > 0
+                && room.mostFiles() == 0;
+    }
+
+    private static long dataFilesIn(List<SourceFile> entries) {
+        return entries.stream().filter(SourceFile::holdsRows).count();
+    }
+
+    /** A few tasks at a time, and the oldest parts first, so that a later snapshot's list mostly begins in the same way. */
+    private Listing entriesOf(SourceSnapshot snapshot, String layout) {
+        long most = mostFiles();
+        List<SourcePart> parts = workers.run(new ListParts(layout, snapshot.listing()), true).list().stream()
+                .sorted(Comparator.comparingLong(SourcePart::sequence))
+                .toList();
+        // A task that has stopped early has read too much, so its list is refused.
+        long stopAt = Follower.isAtLevel4(term.state()) ? (most + 1) * ReadParts.WEIGHT_OF_A_FILE : 0;
+        List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
+                .map(group -> new ReadParts(layout, group, stopAt))
+                .toList();
+        int atOnce = Math.clamp(most / (long) ENTRIES_PER_TASK / 2, 1, LISTING_TASKS_AT_ONCE);
+        return new Listing(
+                parts.stream()
+                        .filter(part -> !part.deletes())
+                        .mapToLong(SourcePart::files)
+                        .sum(),
+                taker -> {
+                    for (List<ReadParts> some : Groups.ofSize(tasks, atOnce)) {
+                        List<SourceFile> entries = workers.runAll(some, tasks.size() == 1).stream()
+                                .flatMap(read -> read.list().stream())
+                                .toList();
+                        requireRoom(most, entries, 0);
+                        taker.accept(entries);
+                    }
                 });
     }
 
-    /** A few tasks at a time, so that a list which the heap cannot take is refused before it is all here. */
-    private List<SourceFile> entriesOf(SourceSnapshot snapshot, String layout) {
-        long most = mostFiles();
-        long mostWeight = most * ReadParts.WEIGHT_OF_A_FILE;
-        List<SourcePart> parts =
-                workers.run(new ListParts(layout, snapshot.listing()), true).list();
-        List<ReadParts> tasks = Groups.packed(parts, part -> part.files() / ENTRIES_PER_TASK).stream()
-                .map(group -> new ReadParts(layout, group, Follower.isAtLevel4(term.state()) ? mostWeight : 0))
-                .toList();
-        List<SourceFile> entries = new ArrayList<>();
-        long weight = 0;
-        for (List<ReadParts> some :
-                Groups.ofSize(tasks, Math.clamp(most / (long) ENTRIES_PER_TASK, 1, tasks.size() + 1))) {
-            for (ReadParts.Entries read : workers.runAll(some, tasks.size() == 1)) {
-                entries.addAll(read.list());
-                weight += read.list().stream().mapToLong(ReadParts::weightOf).sum();
-            }
-            if (weight > mostWeight) {
-                throw ErrorCode.TOO_LARGE.error("Cannot follow a snapshot of over " + most
-                        + " files: they would not fit the smallest server's heap beside the open tables."
-                        + " Give every server more memory, about 6 KiB for each file, or compact the source.");
-            }
+    private static void requireRoom(long most, List<SourceFile> entries, long filesOfTable) {
+        if (entries.stream().mapToLong(ReadParts::weightOf).sum() + filesOfTable > most * ReadParts.WEIGHT_OF_A_FILE) {
+            throw ErrorCode.TOO_LARGE.error("Cannot follow a snapshot that needs a look at over " + most
+                    + " files at once: they would not fit the smallest server's heap beside the open tables."
+                    + " Give every server more memory, about 6 KiB for each file, or compact the source.");
         }
-        return entries;
     }
 
     /** A followed file takes more heap than an imported one. A start that a sequencer did not survive may have been too much. */
@@ -302,23 +343,74 @@ final class Mirror {
         boolean secondTry = position() == null
                 && term.state().leader().lastTakeover() instanceof Leader.Takeover last
                 && !last.handedOver();
-        long held = term.state().files().live().files();
-        // Some room is always left for the delete files of a table that is already here.
-        return held + Math.max(QUICK_FOOTERS + held / 4, room.mostFiles() * (secondTry ? 2 : 3) / 4);
+        FileSet files = term.state().files();
+        // Loose files are in the heap already, and some room is always left for the delete files of a table that is
+        // here.
+        long loose = files.loose().size();
+        return loose + Math.max(QUICK_FOOTERS + loose / 4, room.mostFiles() * (secondTry ? 2 : 3) / 4);
     }
 
     /** By comparing all of a snapshot's files with the table's. It needs nothing of any earlier snapshot. */
-    private void reconcile(SourceHead head, Turn turn, List<SourceFile> entries, List<LiveFiles.Entry> changed) {
+    private void reconcile(SourceHead head, Turn turn, Listing entries, Set<Long> changed) {
+        TableState state = term.state();
+        long most = mostFiles();
+        StaleFiles stale = new StaleFiles(term.node(), state);
+        boolean otherRules = position() instanceof SourceSnapshot position && !head.bindsAsAt(position);
+        try (StagedFiles staged = staging(
+                head, turn.snapshot(), entries.files() - state.files().live().files())) {
+            EntrySieve sieve = new EntrySieve(
+                    state,
+                    same -> {
+                        List<LiveFiles.Entry> plain = same.stream()
+                                .filter(entry ->
+                                        !changed.contains(entry.id()) && !(otherRules && stale.isBoundByNames(entry)))
+                                .toList();
+                        return Difference.minus(plain, stale.overwritten(plain), LiveFiles.Entry::id);
+                    },
+                    Follower.isAtLevel4(state) ? staged::add : null);
+            entries.reader().accept(some -> {
+                sieve.add(some);
+                requireRoom(most, sieve.restOfSnapshot(), 0);
+            });
+            List<SourceFile> rest = Stream.concat(sieve.restOfSnapshot().stream(), staged.finish().stream())
+                    .toList();
+            requireRoom(most, rest, sieve.filesInRestOfTable());
+            room.during(dataFilesIn(rest), () -> {
+                reconcileRest(head, turn, rest, sieve.restOfTable().toList(), changed, staged.pages());
+                return true;
+            });
+        }
+    }
+
+    private StagedFiles staging(SourceHead head, SourceSnapshot snapshot, long files) {
+        String layout = layoutOf(head);
+        String rules = UUID.nameUUIDFromBytes((layout + head.schema()).getBytes(StandardCharsets.UTF_8))
+                .toString();
+        return new StagedFiles(
+                term,
+                room,
+                new Intake.Plan(snapshot.id(), rules, files),
+                term.state().files().intakeOf(Intake.FOLLOWER) instanceof Intake own ? own : earlierTry,
+                some -> new InspectFiles(layout, head.schema(), some));
+    }
+
+    private void reconcileRest(
+            SourceHead head,
+            Turn turn,
+            List<SourceFile> entries,
+            List<LiveFiles.Entry> had,
+            Set<Long> changed,
+            int stagedPages) {
         SourceSnapshot snapshot = turn.snapshot();
         term.node().metrics().counter(Follower.FULL_COMPARISONS).increment();
         List<SourceFile> all = entries.stream()
                 .sorted(Comparator.comparingLong(file -> file.provenance().sequence()))
                 .toList();
-        List<LiveFiles.Entry> had = List.copyOf(live().byLocation());
+
         List<LiveFiles.Entry> kept = Difference.minus(
                 had, Difference.minus(had, LiveFiles.Entry::key, all, SourceFile::key), entry -> entry);
         StaleFiles stale = new StaleFiles(term.node(), term.state());
-        kept = Difference.minus(kept, changed, entry -> entry);
+        kept = kept.stream().filter(entry -> !changed.contains(entry.id())).toList();
         kept = Difference.minus(kept, stale.overwritten(kept), entry -> entry);
 
         SourceSnapshot position = position();
@@ -339,7 +431,10 @@ final class Mirror {
                 .toList();
         Difference difference =
                 new Difference(Difference.minus(all, SourceFile::key, kept, LiveFiles.Entry::key), removed, List.of());
-        follow(head, List.of(turn), List.of(difference), true);
+        if (outgrowsHeap(List.of(difference))) {
+            throw room.refuse("follow a snapshot that has more files");
+        }
+        follow(head, List.of(turn), List.of(difference), true, stagedPages);
         boolean again = position != null && position.id() == snapshot.id();
         if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
             expireEarlierSnapshots();
@@ -352,8 +447,9 @@ final class Mirror {
     }
 
     /** The footers of the added files have been read. */
-    private boolean follow(SourceHead head, List<Turn> steps, List<Difference> differences, boolean complete) {
-        Round round = new Round(term.state(), live());
+    private boolean follow(
+            SourceHead head, List<Turn> steps, List<Difference> differences, boolean complete, int stagedPages) {
+        Round round = new Round(term.state(), stagedPages);
         long previousId = position() instanceof SourceSnapshot position ? position.id() : SourceSnapshot.NO_ID;
         for (int i = 0; i < differences.size(); i++) {
             Turn turn = steps.get(i);
@@ -481,14 +577,11 @@ final class Mirror {
 
     private void record(Round round, SnapshotsFollowed change) {
         term.record(change);
-        live = round.live();
+        earlierTry = null;
         footers.clear();
     }
 
-    private LiveFiles live() {
-        if (live == null) {
-            live = LiveFiles.of(term.state());
-        }
-        return live;
+    private Stream<LiveFiles.Entry> live() {
+        return LiveFiles.of(term.state()).matching(FileQuery.ANY);
     }
 }

@@ -7,6 +7,8 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.IdSet;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Some consecutive snapshots on their way into one record: which file gets which id, and what lives after each. */
@@ -27,6 +30,8 @@ final class Round {
     private record Newcomer(DataFile file, Provenance provenance, int step) {}
 
     private final TableState before;
+    private final int stagedPages;
+    private final TableState withStaged;
     private final List<SnapshotsFollowed.Step> steps = new ArrayList<>();
     private final List<LiveFiles> liveAfter = new ArrayList<>();
     private final List<Deletion> deletions = new ArrayList<>();
@@ -35,19 +40,27 @@ final class Round {
     private final NamedChanges named = new NamedChanges();
     private LiveFiles live;
 
-    Round(TableState before, LiveFiles live) {
+    /** @param stagedPages the first step adds their files */
+    Round(TableState before, int stagedPages) {
+        this.stagedPages = stagedPages;
+        this.withStaged = before.with(before.files().adopting(Intake.FOLLOWER, stagedPages, 0, 0), before.indexes());
         this.before = before;
-        this.live = live;
+        this.live = LiveFiles.of(withStaged);
     }
 
     /** @param footers of the added data files */
     void addStep(
             SourceSnapshot snapshot, long sinceMillis, Difference stated, Function<SourceFile, ParquetSource> footers) {
+        live.expect(Stream.of(stated.removed(), stated.added(), stated.standing())
+                .flatMap(List::stream)
+                .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location()));
         Difference difference = stated.byName()
                 ? named.resolve(
                         stated, name -> live.named(name).findFirst().map(entry -> target(entry.id(), null)), footers)
                 : stated;
-        steps.add(new SnapshotsFollowed.Step(snapshot, sinceMillis, new ArrayList<>(), new ArrayList<>()));
+        steps.add(new SnapshotsFollowed.Step(
+                snapshot, sinceMillis, new ArrayList<>(), new ArrayList<>(), steps.isEmpty() ? stagedPages : 0));
+
         for (SourceFile file : difference.removed()) {
             if (file.holdsRows()) {
                 remove(live.at(file.location())
@@ -90,16 +103,12 @@ final class Round {
         return Following.lacksDeletes(before)
                 && before.snapshots().lastEntry().getValue().id()
                         == steps.getLast().snapshot().id()
-                && newcomers.isEmpty()
+                && addedIds().isEmpty()
                 && removedIn.isEmpty();
     }
 
     TableState before() {
         return before;
-    }
-
-    LiveFiles live() {
-        return live;
     }
 
     LiveFiles liveAfter(int step) {
@@ -111,7 +120,7 @@ final class Round {
     }
 
     Set<Long> addedIds() {
-        return newcomers.keySet();
+        return IdSet.range(before.files().nextId(), withStaged.files().nextId() + newcomers.size());
     }
 
     Target target(long id, int @Nullable [] suspects) {
@@ -119,14 +128,17 @@ final class Round {
         if (newcomers.get(id) instanceof Newcomer added) {
             return new Target(added.file, added.provenance, added.step, endStep, suspects);
         }
-        Provenance provenance =
-                Objects.requireNonNull(before.following()).provenances().get(id);
+        Provenance provenance = withStaged.provenanceOf(id);
         return new Target(
-                Objects.requireNonNull(before.file(id)), Objects.requireNonNull(provenance), -1, endStep, suspects);
+                Objects.requireNonNull(withStaged.file(id)),
+                Objects.requireNonNull(provenance),
+                id < before.files().nextId() ? -1 : 0,
+                endStep,
+                suspects);
     }
 
     private long add(ParquetSource source, Provenance provenance) {
-        long id = before.files().nextId() + newcomers.size();
+        long id = withStaged.files().nextId() + newcomers.size();
         newcomers.put(
                 id,
                 new Newcomer(new DataFile(id, source, 0, 0, DataFile.NOT_REMOVED, 0, null), provenance, lastStep()));

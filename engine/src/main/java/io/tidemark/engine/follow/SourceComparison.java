@@ -139,10 +139,18 @@ public final class SourceComparison {
     }
 
     /** The data files and delete files of the current snapshot. */
-    List<SourceFile> entries(SourceHead head) {
-        List<SourceFile> entries = new ArrayList<>();
-        census(head, head.current(), following.spelled(), Depth.ENTRIES, item -> entries.add(item.file()));
-        return entries;
+    Listing entries(SourceHead head) {
+        return new Listing(state.files().live().files(), taker -> {
+            List<SourceFile> some = new ArrayList<>();
+            census(head, head.current(), following.spelled(), Depth.ENTRIES, item -> {
+                some.add(item.file());
+                if (some.size() == FILES_PER_SHARE) {
+                    taker.accept(List.copyOf(some));
+                    some.clear();
+                }
+            });
+            taker.accept(some);
+        });
     }
 
     /** Otherwise this server does the work. */
@@ -201,9 +209,7 @@ public final class SourceComparison {
         for (CountDeadRows task : tasks) {
             for (DataFile file : task.files()) {
                 List<Held> same = held.computeIfAbsent(file.source().location(), _ -> new ArrayList<>(1));
-                same.add(
-                        file.removed() ? same.size() : 0,
-                        new Held(file, following.provenances().get(file.id()), dead.next()));
+                same.add(file.removed() ? same.size() : 0, new Held(file, state.provenanceOf(file.id()), dead.next()));
             }
         }
         return held;

@@ -44,19 +44,23 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
         try {
             List<R> results = new ArrayList<>();
             for (int i = 0; i < tasks.size(); i++) {
-                while (!scheduler.awaitDone(submitted.get(i), CHECK_INTERVAL)) {
-                    if (!lifetime.alive()) {
-                        throw Term.ended();
-                    }
-                    if (overtaken.getAsBoolean()) {
-                        throw ErrorCode.REFUSED.error("An index has become ready, and does this more cheaply");
-                    }
-                }
-                results.add(scheduler.await(submitted.get(i)).get(tasks.get(i).resultType()));
+                results.add(await(submitted.get(i), overtaken).get(tasks.get(i).resultType()));
             }
             return results;
         } finally {
             submitted.forEach(task -> task.cancel(false));
         }
+    }
+
+    Result await(CompletableFuture<Result> task, BooleanSupplier overtaken) {
+        while (!scheduler.awaitDone(task, CHECK_INTERVAL)) {
+            if (!lifetime.alive()) {
+                throw Term.ended();
+            }
+            if (overtaken.getAsBoolean()) {
+                throw ErrorCode.REFUSED.error("An index has become ready, and does this more cheaply");
+            }
+        }
+        return scheduler.await(task);
     }
 }

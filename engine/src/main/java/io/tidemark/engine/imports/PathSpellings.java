@@ -9,6 +9,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
@@ -92,7 +93,7 @@ public final class PathSpellings {
     }
 
     private static Set<String> textsIn(TableState table, Column column) {
-        return table.retainedFiles(FileTrait.WITH_PATH_VALUES)
+        return table.retainedFiles(FileQuery.with(FileTrait.WITH_PATH_VALUES).and(FileQuery.ofEachBinding()))
                 .map(file -> file.source().binding().constants().get(column.id()))
                 .filter(Objects::nonNull)
                 .collect(Collectors.toSet());

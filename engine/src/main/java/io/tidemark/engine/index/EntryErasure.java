@@ -1,5 +1,6 @@
 package io.tidemark.engine.index;
 
+import io.tidemark.engine.RunIds;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -12,6 +13,8 @@ import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.ErasedEntries;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Merge;
 import io.tidemark.timeline.state.Retention;
@@ -19,7 +22,6 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -41,15 +44,13 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
 
     /** It reads nothing. */
     boolean isDue() {
-        boolean cheap =
-                effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
+        boolean cheap = effort == Effort.REQUESTED
+                && RunIds.rowsOf(run) <= term.settings().taskRows();
         return index.ready()
                 && state.header().level() >= ErasedEntries.FEATURE_LEVEL
-                && files().stream()
-                        .anyMatch(file -> waiting(file) > 0
-                                && throughOf(file) > erasedOf(file).through()
-                                && (cheap
-                                        || effort.mustErase(term, erasedOf(file).timeMillis())));
+                && files().anyMatch(file -> waiting(file) > 0
+                        && throughOf(file) > erasedOf(file).through()
+                        && (cheap || effort.mustErase(term, erasedOf(file).timeMillis())));
     }
 
     /** Empty if retained instants still have all those rows. Files with none are listed too, so that they come due together. */
@@ -58,7 +59,7 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
         long room = TASK_ROWS_PER_REWRITE * term.settings().taskRows();
         Map<Long, ErasedEntries> chosen = new TreeMap<>();
         List<DataFile> toRead = new ArrayList<>();
-        for (DataFile file : files()) {
+        for (DataFile file : files().toList()) {
             if (waiting(file) > 0) {
                 toRead.add(file);
             } else {
@@ -122,14 +123,9 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
         return new Slice(location, 0, bytes.length);
     }
 
-    private List<DataFile> files() {
-        return Arrays.stream(run.fileIds())
-                .mapToObj(state::file)
-                .filter(file -> file != null
-                        && !file.removed()
-                        && file.vector() instanceof VectorRef vector
-                        && stays(file, vector))
-                .toList();
+    private Stream<DataFile> files() {
+        return RunIds.filesOf(run, state, FileQuery.with(FileTrait.WITH_VECTOR))
+                .filter(file -> !file.removed() && file.vector() instanceof VectorRef vector && stays(file, vector));
     }
 
     private boolean stays(DataFile file, VectorRef vector) {

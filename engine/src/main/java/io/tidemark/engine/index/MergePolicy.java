@@ -1,5 +1,6 @@
 package io.tidemark.engine.index;
 
+import io.tidemark.engine.RunIds;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ record MergePolicy(long smallRunRows, boolean behind) {
     /** At most a few groups for each tier of size; {@code runs} are those that are not being merged. */
     List<List<StoredRun>> choose(List<StoredRun> runs, Prospect prospect) {
         Map<Integer, List<StoredRun>> tiers = runs.stream()
-                .collect(Collectors.groupingBy(stored -> tier(stored.run().rows()), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        stored -> tier(RunIds.rowsOf(stored.run())), TreeMap::new, Collectors.toList()));
         List<List<StoredRun>> merges = new ArrayList<>();
         tiers.forEach((tier, members) -> {
             if (members.size() >= runsPerMerge(tier, prospect)) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.index;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.RunIds;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
@@ -173,7 +174,7 @@ public final class RunUpkeep {
     /** Whether a run of the index must be rewritten now, for the period of erasure to hold. */
     public static boolean isOverdue(Term term, TableState state, Index index) {
         return index.coverage().runs().values().stream()
-                .anyMatch(stored -> (deadRows(state, stored.run()) > 0
+                .anyMatch(stored -> (RunIds.deadRows(state, stored.run()) > 0
                                 && Effort.BACKGROUND.mustErase(term, erasureBegins(state, index.id(), stored)))
                         || new EntryErasure(term, state, index, stored.run(), Effort.BACKGROUND).isDue());
     }
@@ -195,7 +196,7 @@ public final class RunUpkeep {
     }
 
     public static boolean hasExpiredEntries(TableState state, Index index) {
-        return index.coverage().runs().values().stream().anyMatch(stored -> deadRows(state, stored.run()) > 0);
+        return index.coverage().runs().values().stream().anyMatch(stored -> RunIds.deadRows(state, stored.run()) > 0);
     }
 
     /**
@@ -210,23 +211,19 @@ public final class RunUpkeep {
                 : stored.timeMillis();
     }
 
-    private static long deadRows(TableState state, Run run) {
-        // A run that is newer than the state may cover files that the state has not heard of.
-        return run.rows()
-                - run.retaining(id -> id >= state.files().nextId() || state.retains(id))
-                        .coveredRowCount();
-    }
-
     private boolean worthPurging(TableState state, StoredRun stored, Effort effort) {
         Run run = stored.run();
-        long deadRows = deadRows(state, run);
-        boolean cheap =
-                effort == Effort.REQUESTED && run.rows() <= term.settings().taskRows();
+        long deadRows = RunIds.deadRows(state, run);
+        if (deadRows == 0) {
+            return false;
+        }
+        long rows = RunIds.rowsOf(run);
+        boolean cheap = effort == Effort.REQUESTED && rows <= term.settings().taskRows();
         // The rest of a run whose files are all gone will expire by itself.
-        boolean wasteful = deadRows == run.rows()
-                || (deadRows * 2 >= run.rows()
+        boolean wasteful = deadRows == rows
+                || (deadRows * 2 >= rows
                         && (effort != Effort.BACKGROUND || prospectOf(stored, state) != Prospect.GONE));
-        return deadRows > 0 && (cheap || effort.mustErase(term, erasureBegins(state, index.id(), stored)) || wasteful);
+        return cheap || effort.mustErase(term, erasureBegins(state, index.id(), stored)) || wasteful;
     }
 
     private Prospect prospectOf(StoredRun stored, TableState state) {

@@ -5,22 +5,53 @@ import io.tidemark.format.run.Shard;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
+import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.Collection;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The objects that a table's state names. */
 public final class NamedObjects {
     private NamedObjects() {}
 
+    /** A pass over all files. */
     public static Stream<String> of(TableState state) {
+        return of(state, FileQuery.ANY);
+    }
+
+    /** Those of the locations that it names. */
+    public static Set<String> among(TableState state, Collection<String> locations) {
+        Set<String> wanted = Set.copyOf(locations);
+        return wanted.isEmpty()
+                ? wanted
+                : of(state, FileQuery.locatedAt(wanted))
+                        .filter(wanted::contains)
+                        .collect(Collectors.toSet());
+    }
+
+    /** For any number of locations in the store. One thread at a time may ask. */
+    public static Predicate<String> test(TableState state) {
+        Set<String> others = of(state, FileQuery.locatedAt(Set.of())).collect(Collectors.toSet());
+        FilesByLocation files = new FilesByLocation(state.files(), FileQuery.without(FileTrait.OUTSIDE_STORE));
+        return location -> others.contains(location)
+                || (!location.startsWith(TableLog.folderOf(state.id())) && files.has(location));
+    }
+
+    /** Of the data files themselves, only the chosen ones. */
+    public static Stream<String> of(TableState state, FileQuery dataFiles) {
 
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
@@ -30,11 +61,13 @@ public final class NamedObjects {
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
         Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
         return Stream.concat(
-                state.files()
-                        .all()
-                        .flatMap(file -> Stream.concat(
-                                Stream.of(file.source().location()),
-                                Stream.ofNullable(file.source().storedSums()))),
+                Stream.concat(
+                        state.files()
+                                .matching(dataFiles)
+                                .map(file -> file.source().location()),
+                        state.files()
+                                .with(FileTrait.WITH_STORED_SUMS)
+                                .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
                 Stream.concat(
                         Stream.of(keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)), receipts));
     }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,8 @@ public final class ReadFaults {
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
     private static final int LEAST_LOOKS = 3;
     private static final int WITNESSES = 4;
+
+    private static final int POSSIBLE_WITNESSES = 10_000;
     private static final int READ_BYTES = 4 << 20;
 
     private record Fault(long offset, TidemarkException error, long seenNanos) {}
@@ -250,13 +253,14 @@ public final class ReadFaults {
     }
 
     private List<String> witnesses(TableState state, String location, Set<String> suspects) {
-        List<String> others = new ArrayList<>(NamedObjects.of(state).distinct().toList());
-        Collections.shuffle(others, node.scheduler().random());
         String home = storeOf(location);
-        return others.stream()
+        List<String> others = NamedObjects.of(state)
                 .filter(other -> !suspects.contains(other) && storeOf(other).equals(home))
-                .limit(WITNESSES)
-                .toList();
+                .distinct()
+                .limit(POSSIBLE_WITNESSES)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(others, node.scheduler().random());
+        return others.stream().limit(WITNESSES).toList();
     }
 
     /** Any folder of imported files may be a mount of its own. */

@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -103,8 +104,9 @@ public final class UnreadableFiles {
 
     /** For a request that has done all else. */
     public void requireNone() {
-        List<Failure> failures = term.state()
-                .retainedFiles()
+        List<Failure> failures = byId.keySet().stream()
+                .filter(term.state()::retains)
+                .flatMap(id -> Stream.ofNullable(term.state().file(id)))
                 .filter(this::cannotRewrite)
                 .flatMap(file -> Stream.ofNullable(byId.get(file.id())))
                 .toList();
@@ -175,8 +177,9 @@ public final class UnreadableFiles {
             return false;
         }
         List<DataFile> untried = term.confirmedState()
-                .retainedFiles()
-                .filter(file -> !has(file, wholeRows))
+                .retainedFiles(FileQuery.ANY)
+                .filter(file -> !has(file, wholeRows)
+                        && blamedIn(failure, objectsOf(file)).isPresent())
                 .toList();
         String location = blamedIn(failure, untried.stream().flatMap(UnreadableFiles::objectsOf))
                 .orElse(null);

@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.RunIds;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.DataFile;
@@ -45,7 +46,7 @@ record RunLives(TableState state, ReadCache cache) {
         long until = 0;
         long lastToLeave = Run.DROPPED;
         long allUpsertedFrom = 0;
-        for (long id : run.fileIds()) {
+        for (long id : RunIds.extremesOf(run, state)) {
             DataFile file = state.files().find(id);
             // A lookup on an older state may still see a file that this one has forgotten.
             long removedAt = file == null ? state.instant() : file.removedAt();

@@ -3,6 +3,7 @@ package io.tidemark.engine.plan;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.MatchFinder;
+import io.tidemark.engine.lookup.Matches;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.schema.Values;
@@ -85,8 +86,9 @@ public final class Planner {
                 .flatMap(term -> term instanceof ColumnFilter condition ? Stream.of(condition) : Stream.empty())
                 .toList();
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
-        Selection selection = byStatistics(conditions, probes, byPath(conditions, among));
-        for (Map.Entry<Index, IndexProbe> probe : probes) {
+        Selection few = among == null ? byRecordKey(probes) : null;
+        Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few));
+        for (Map.Entry<Index, IndexProbe> probe : probes.subList(few == null ? 0 : 1, probes.size())) {
             if (!isNarrow(selection)) {
                 selection = byIndex(new Probe(probe.getKey(), probe.getValue().condition()), selection);
             }
@@ -97,6 +99,20 @@ public final class Planner {
             }
         }
         return selection;
+    }
+
+    /** Paths and statistics take a pass over the files, so a large table first asks its record-key index. */
+    private @Nullable Selection byRecordKey(List<Map.Entry<Index, IndexProbe>> probes) {
+        if (state.files().paged() == null
+                || probes.isEmpty()
+                || !isEquality(probes.getFirst().getValue())
+                || !probes.getFirst().getKey().spec().encodesKeyOf(state.schema())) {
+            return null;
+        }
+        Probe probe = new Probe(
+                probes.getFirst().getKey(), probes.getFirst().getValue().condition());
+        Selection found = byIndex(probe, null);
+        return found.rows() < Matches.MANY ? found : null;
     }
 
     /** A further lookup could cost more than it saves. */

@@ -1,11 +1,14 @@
 package io.tidemark.engine.receipts;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
@@ -53,7 +56,7 @@ public record ReceiptArchiver(Term term, int batch) {
                         term.node().store().list(incoming, Integer.MAX_VALUE).stream()
                                 .map(ObjectInfo::location),
                         state.files()
-                                .all()
+                                .matching(FileQuery.without(FileTrait.OUTSIDE_STORE))
                                 .map(file -> file.source().location())
                                 .filter(location -> location.startsWith(incoming)))
                 .map(ReceiptKey::of)
@@ -67,10 +70,22 @@ public record ReceiptArchiver(Term term, int batch) {
         }
     }
 
+    /** Writes the receipts of a large commit, which its record then names. */
+    public ReceiptRun storeAhead(Job job, List<ReceiptKey> keys) {
+        try {
+            return write(job, keys, List.of(), 0);
+        } catch (DamagedObjectException e) {
+            throw ErrorCode.UNAVAILABLE.error("The store did not keep a commit's receipts. " + e.getMessage(), e);
+        }
+    }
+
     private void archive(List<ReceiptKey> keys, long before, Duration patience) {
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, patience)) {
-            List<ReceiptRun> replaced =
-                    toMergeWith(keys.size(), job.snapshot().ledger().runs());
+            List<ReceiptRun> replaced = toMergeWith(
+                    keys.size(),
+                    job.snapshot().ledger().runs().stream()
+                            .filter(old -> old.before() <= before)
+                            .toList());
             ReceiptRun run;
             try {
                 run = write(job, keys, replaced, before);

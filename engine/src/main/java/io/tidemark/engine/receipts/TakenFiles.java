@@ -7,10 +7,12 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * Asks both the state and its runs on the store whether files have been committed.
@@ -21,7 +23,7 @@ public record TakenFiles(NodeContext node, TableState state, Supplier<TableState
     private static final int PARALLEL_RUNS = 16;
 
     public List<String> untaken(List<String> files) {
-        Set<String> archived = archived(files);
+        Set<String> archived = archived(files).keySet();
         return files.stream()
                 .filter(file -> state.ledger().canStillCommit(file) && !archived.contains(file))
                 .toList();
@@ -30,26 +32,46 @@ public record TakenFiles(NodeContext node, TableState state, Supplier<TableState
     /** Throws as the ledger would if it still had every receipt. */
     public void judge(Ledger.Claim claim) {
         if (state.ledger().judge(claim).isEmpty()) {
-            archived(claim.files()).stream().sorted().findFirst().ifPresent(file -> {
-                throw Ledger.tooOld(claim, "file " + file);
-            });
+            archived(claim.files()).entrySet().stream()
+                    .min(Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+                    .ifPresent(oldest -> {
+                        throw oldest.getValue() < state.ledger().voidBefore()
+                                ? Ledger.tooOld(claim, "file " + oldest.getKey())
+                                : Ledger.used("File " + oldest.getKey(), oldest.getValue());
+                    });
         }
     }
 
-    private Set<String> archived(List<String> files) {
+    /** As {@link Ledger#tookAt}. */
+    public boolean tookAt(Ledger.Claim claim, long instant) {
+        Map<String, Long> archived = state.ledger().runs().stream().anyMatch(run -> run.before() == instant + 1)
+                ? archived(claim.files())
+                : Map.of();
+        List<String> others = claim.files().stream()
+                .filter(file -> archived.getOrDefault(file, 0L) != instant)
+                .toList();
+        return state.ledger().tookAt(new Ledger.Claim(claim.requestId(), claim.uploads(), others), instant);
+    }
+
+    /** Those that a run has, each with the latest instant at which it may have been taken. */
+    private Map<String, Long> archived(List<String> files) {
         List<ReceiptRun> runs = state.ledger().runs();
         if (runs.isEmpty() || files.isEmpty()) {
-            return Set.of();
+            return Map.of();
         }
         List<ReceiptKey> keys = files.stream().map(ReceiptKey::of).toList();
-        Set<ReceiptKey> found = node.scheduler().map(runs, PARALLEL_RUNS, run -> among(run, keys, files)).stream()
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
-        return found.isEmpty()
-                ? Set.of()
-                : files.stream()
-                        .filter(file -> found.contains(ReceiptKey.of(file)))
-                        .collect(Collectors.toSet());
+        Map<ReceiptKey, Long> found = new ConcurrentHashMap<>();
+        node.scheduler().map(runs, PARALLEL_RUNS, run -> {
+            among(run, keys, files).forEach(key -> found.merge(key, run.before() - 1, Math::min));
+            return run;
+        });
+        Map<String, Long> taken = new HashMap<>();
+        for (int i = 0; i < keys.size(); i++) {
+            if (found.get(keys.get(i)) instanceof Long instant) {
+                taken.put(files.get(i), instant);
+            }
+        }
+        return taken;
     }
 
     private List<ReceiptKey> among(ReceiptRun run, List<ReceiptKey> keys, List<String> files) {

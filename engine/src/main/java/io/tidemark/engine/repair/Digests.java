@@ -9,6 +9,8 @@ import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -101,7 +103,7 @@ public final class Digests {
     private List<DataFile> nextBatch(long end, int tasks) {
         List<DataFile> wanted = term.state()
                 .files()
-                .between(nextId, end)
+                .between(nextId, end, mayBeUnguarded())
                 .filter(this::isUnguarded)
                 .filter(file -> !leaveToCompaction(file))
                 .limit(Summing.FILES_PER_BATCH)
@@ -110,6 +112,17 @@ public final class Digests {
                 .limit(tasks)
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private FileQuery mayBeUnguarded() {
+        boolean guardedOnS3 = term.state()
+                .files()
+                .with(FileTrait.IN_LAKE_ON_S3)
+                .limit(1)
+                .anyMatch(
+                        file -> term.node().store().keepsChecksums(file.source().location()));
+        return (guardedOnS3 ? FileQuery.without(FileTrait.IN_LAKE_ON_S3) : FileQuery.ANY)
+                .and(FileQuery.with(FileTrait.NOT_SUMMED));
     }
 
     private boolean isUnguarded(DataFile file) {

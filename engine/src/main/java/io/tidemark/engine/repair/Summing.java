@@ -11,6 +11,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.BlockSums;
 import io.tidemark.timeline.change.FilesSummed;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -27,7 +28,7 @@ record Summing(Term term) {
     private static final int PARALLEL_LOOKS = 16;
 
     static List<DataFile> due(TableState state) {
-        return state.filesAt(state.instant())
+        return state.filesAt(state.instant(), FileTrait.NOT_SUMMED)
                 .filter(file -> lacksSums(file.source()))
                 .toList();
     }
@@ -43,9 +44,7 @@ record Summing(Term term) {
     }
 
     static List<DataFile> withStoredSums(TableState state) {
-        return state.filesAt(state.instant())
-                .filter(file -> file.source().storedSums() != null)
-                .toList();
+        return state.filesAt(state.instant(), FileTrait.WITH_STORED_SUMS).toList();
     }
 
     private boolean hasLostSums(ParquetSource file) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.settling;
 
+import io.tidemark.engine.RunIds;
 import io.tidemark.engine.Settings;
 import io.tidemark.format.key.HashRange;
 import io.tidemark.format.run.HashProbe;
@@ -41,7 +42,12 @@ final class IndexShare {
             long[] ids = files == null ? run.fileIds() : files.ids();
             if (Arrays.stream(ids)
                     .anyMatch(id -> id != Run.DROPPED && window.appliesAfter(id) != WriteWindow.NO_WRITE_APPLIES)) {
-                runs.add(new Wanted(run, Arrays.stream(ids).max().orElseThrow(), files));
+                runs.add(new Wanted(
+                        run,
+                        files == null
+                                ? RunIds.lastOf(run)
+                                : Arrays.stream(ids).max().orElseThrow(),
+                        files));
             }
         }
     }

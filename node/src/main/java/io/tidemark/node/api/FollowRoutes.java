@@ -14,6 +14,7 @@ import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -29,7 +30,9 @@ record FollowRoutes(NodeContext context, Server server) {
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
-        return List.of(Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow));
+        return List.of(
+                Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow),
+                Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress));
     }
 
     /** What a followed table's description says about its source. */
@@ -60,6 +63,16 @@ record FollowRoutes(NodeContext context, Server server) {
             throw ErrorCode.INVALID.error(
                     "Invalid snapshot_id '" + Values.abbreviate(text) + "': expected an integer", e);
         }
+    }
+
+    private Object progress(Exchange exchange) {
+        Optional<Intake> intake = server.fileRoom().intakeOf(exchange.pathParameter("table"));
+        return Json.object()
+                .put("taken_files", intake.map(Intake::files).orElse(0))
+                .put(
+                        "expected_files",
+                        intake.map(begun -> Math.max(begun.files(), begun.plan().files()))
+                                .orElse(0L));
     }
 
     private Object follow(Exchange exchange) {

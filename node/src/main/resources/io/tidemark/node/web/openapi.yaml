@@ -72,6 +72,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/follows/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getFollowProgress
+      summary: Tell how far a large take-in has come, also before the table has its name
+      responses:
+        "200":
+          description: Both are 0 if this server knows of none
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [taken_files, expected_files]
+                properties:
+                  taken_files: {type: integer}
+                  expected_files: {type: integer}
   /v1/tables/{table}:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

@@ -20,6 +20,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.FilesPacked;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.StateMachine;
@@ -38,6 +39,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ public final class Oracle implements StoreWatcher {
     private final Set<String> sabotaged = new HashSet<>();
     private final Set<String> hidden = new HashSet<>();
     private final List<BiConsumer<Change, TableState>> watchers = new ArrayList<>();
+    private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
     private @Nullable ModelSource source;
     private long acknowledged;
@@ -273,6 +276,7 @@ public final class Oracle implements StoreWatcher {
                 batch.changes().stream().filter(Committed.class::isInstance).count() > 1,
                 RarePath.BATCH_OF_SEVERAL_COMMITS);
         batch.changes().forEach(change -> record(change, batch.timeMillis()));
+        statesBySlot.add(state());
     }
 
     @Override
@@ -282,6 +286,9 @@ public final class Oracle implements StoreWatcher {
         world.reachIf(location.contains("/slots/"), RarePath.LOG_TRIMMED);
         if (location.contains("/checkpoints/")) {
             checkIsSuperseded(location);
+        }
+        if (location.contains("/pages/")) {
+            checkHasLeft(location);
         }
 
         Violation.unless(
@@ -315,6 +322,22 @@ public final class Oracle implements StoreWatcher {
         world.reachIf(checkpointOrPart.contains("/part-"), RarePath.CHECKPOINT_PART_DELETED);
     }
 
+    /** A server may load the newest checkpoint, and may write one of any later state. */
+    private void checkHasLeft(String page) {
+        long newest = new TableLog(objects, state().id()).latestCheckpointSlot();
+        for (TableState later : statesBySlot.subList((int) newest, statesBySlot.size())) {
+            Stream<String> names = Stream.concat(
+                    later.files().everyPage().map(kept -> "/files-" + kept.packedAt() + "-"),
+                    later.indexes().values().stream()
+                            .flatMap(index -> index.coverage().runs().keySet().stream()
+                                    .map(run -> "/run-" + index.id() + "-" + run + "-")));
+            Violation.unless(
+                    later.header().dropped() || names.noneMatch(page::contains),
+                    () -> page + " was deleted, and instant " + later.instant() + " has it");
+        }
+        world.reach(RarePath.PAGE_DELETED);
+    }
+
     private void record(Change change, long timeMillis) {
         TableState before = state();
         TableState after = StateMachine.apply(before, change, timeMillis);
@@ -340,6 +363,8 @@ public final class Oracle implements StoreWatcher {
             model.delete(after.instant(), id, pin.id(), Objects.requireNonNull(deletions.get(id))::matches);
             world.reachIf(before.leader().epoch() > pin.id(), RarePath.DELETION_RESUMED);
             world.reachIf(after.files().live().files() < before.files().live().files(), RarePath.FILE_DELETED_WHOLE);
+        } else if (change instanceof FilesPacked) {
+            StateInvariants.checkSameFiles(before, after);
         } else if (change instanceof IndexFailed failed) {
             Violation.unless(
                     mayFail.contains(failed.index()) || namesHiddenFile(failed.reason()),

@@ -40,6 +40,18 @@ final class StateInvariants {
                 && outlines(one).equals(outlines(other));
     }
 
+    static void checkSameFiles(TableState before, TableState after) {
+        Violation.unless(
+                filesOf(before).equals(filesOf(after)), () -> "Packing changed the files at " + after.instant());
+    }
+
+    private static List<?> filesOf(TableState state) {
+        return state.files()
+                .all()
+                .map(file -> Arrays.asList(file, state.provenanceOf(file.id())))
+                .toList();
+    }
+
     private static List<?> outlines(TableState state) {
         return state.indexes().values().stream()
                 .map(index -> List.of(

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.TableDefinition;
@@ -10,6 +11,7 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Slice;
@@ -43,6 +45,7 @@ public final class Losses {
                     this::loseNewestSlots,
                     this::loseCatalogEntry,
                     this::loseRecordOfDeletes,
+                    this::losePage,
                     this::loseBoundary,
                     this::loseFence);
             cluster.world().dice().oneOf(kinds).run();
@@ -104,6 +107,22 @@ public final class Losses {
                 cluster.stores(lost)
                         || NamedObjects.of(cluster.oracle().state()).noneMatch(lost::equals),
                 () -> "A repair left " + lost + " lost");
+    }
+
+    private void losePage() {
+        List<String> pages = inLog("pages/");
+        if (pages.isEmpty()) {
+            return;
+        }
+        cluster.oracle().sabotage(cluster.world().dice().oneOf(pages));
+        cluster.world().reach(RarePath.PAGE_LOST);
+        stopServers();
+        cluster.servers().forEach(Machine::restart);
+        try {
+            insist(client::table);
+        } catch (DamagedObjectException damage) {
+            throw new Violation("The loss of one page stopped the table: " + damage.getMessage());
+        }
     }
 
     private void loseBoundary() {

@@ -75,7 +75,7 @@ final class Mutations {
                     "last-wins",
                     "Within a commit the last row of a key wins",
                     "Count a file as settled through its own commit",
-                    new Edit("Committed", "carriesKeys ? draft.instant - 1 : draft.instant", "draft.instant")),
+                    new Edit("Committed", "carriesKeys ? instant - 1 : instant", "instant")),
             new Mutation(
                     "part-order",
                     "That is by part order, and then by position",
@@ -292,6 +292,7 @@ final class Mutations {
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     GrowthMutations.ALL,
+                    PageMutations.ALL,
                     EvidenceMutations.ALL,
                     ErasureMutations.ALL)
             .flatMap(List::stream)

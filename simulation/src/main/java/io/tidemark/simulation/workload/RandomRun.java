@@ -68,6 +68,7 @@ public final class RandomRun {
         values.put("plan_rows_per_match", "1");
         values.put("bounds_files", dice.among("2", "8"));
         values.put("spread_pages", dice.among("1", "4", "64"));
+        values.put("page_files", dice.among("1", "2", "4", "2048"));
         values.put("idle_millis", "100");
         return Settings.DEFAULT.with(values);
     }
@@ -130,8 +131,10 @@ public final class RandomRun {
             cluster.oracle().watch(new RottenOutputs(cluster, user("rot").process())::afterRecord);
         }
         if (dice.chance(0.1)) {
-            Runnable loseCheckpoints = () ->
-                    cluster.faults().swallow(location -> location.contains("/checkpoints/"), dice.millis(200, 8000));
+            Runnable loseCheckpoints = () -> cluster.faults()
+                    .swallow(
+                            location -> location.contains("/checkpoints/") || location.contains("/pages/"),
+                            dice.millis(200, 8000));
             repeat(user("proxy"), Duration.ofSeconds(8), loseCheckpoints);
         }
         // Few seeds move keys or receipts at all, so this lasts until the faults heal.

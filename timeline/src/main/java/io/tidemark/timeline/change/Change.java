@@ -34,6 +34,8 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
     @JsonSubTypes.Type(value = ReceiptsArchived.class, name = "receipts-archived"),
     @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),
+    @JsonSubTypes.Type(value = FilesPacked.class, name = "files-packed"),
+    @JsonSubTypes.Type(value = FilesStaged.class, name = "files-staged"),
     @JsonSubTypes.Type(value = FilesSummed.class, name = "files-summed"),
     @JsonSubTypes.Type(value = FilesWithdrawn.class, name = "files-withdrawn"),
     @JsonSubTypes.Type(value = FollowingBegun.class, name = "following-begun"),

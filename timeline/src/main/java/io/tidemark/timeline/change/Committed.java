@@ -7,16 +7,20 @@ import io.tidemark.format.part.Part;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.ReceiptRun;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A writer's commit.
@@ -25,6 +29,7 @@ import java.util.OptionalLong;
  * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
  * @param registers its files from outside the store are a writer's, and not an import
  * @param filesJudgedAt an instant at which neither the state nor its archive had a receipt of one of its files
+ * @param staged its files, if its parts have only their keys
  */
 public record Committed(
         Ledger.Claim claim,
@@ -33,7 +38,8 @@ public record Committed(
         Map<Integer, VectorRef> vectors,
         SnapshotTerms terms,
         boolean registers,
-        @Since(ReceiptRun.FEATURE_LEVEL) long filesJudgedAt)
+        @Since(ReceiptRun.FEATURE_LEVEL) long filesJudgedAt,
+        @Since(FilePage.FEATURE_LEVEL) @Nullable StagedParts staged)
         implements Change {
     private static final int MOST_PARTS_OF_A_SMALL_COMMIT = 1000;
 
@@ -53,7 +59,7 @@ public record Committed(
             Map<Integer, VectorRef> vectors,
             SnapshotTerms terms,
             boolean registers) {
-        this(claim, parts, firstImport, vectors, terms, registers, 0);
+        this(claim, parts, firstImport, vectors, terms, registers, 0, null);
     }
 
     public Committed(Ledger.Claim claim, List<Part> parts, boolean firstImport) {
@@ -71,13 +77,63 @@ public record Committed(
                         vectors,
                         new SnapshotTerms(id, terms.summary(), terms.unchangedSince(), terms.writer()),
                         registers,
-                        filesJudgedAt);
+                        filesJudgedAt,
+                        staged);
     }
 
     public Committed withFilesJudgedIn(TableState state) {
         return claim.files().isEmpty()
                 ? this
-                : new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant());
+                : new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant(), staged);
+    }
+
+    /** The same commit, without what has been staged. */
+    public Committed with(StagedParts ahead) {
+        return new Committed(
+                ahead.receipts() == null ? claim : new Ledger.Claim(claim.requestId(), claim.uploads(), List.of()),
+                parts.stream()
+                        .filter(part -> part.keys() != null)
+                        .map(part -> new Part(null, part.keys(), Map.of()))
+                        .toList(),
+                firstImport,
+                Map.of(),
+                terms,
+                registers,
+                filesJudgedAt,
+                ahead);
+    }
+
+    /** For staging: their ids and instants count from 0. */
+    public List<DataFile> filesBeforeTheirInstant(TableState state, long timeMillis) {
+        return files(state.header(), 0, 0, timeMillis);
+    }
+
+    private boolean carriesKeys(TableHeader table) {
+        return table.schema().keyed() && !firstImport;
+    }
+
+    private List<DataFile> files(TableHeader table, long firstId, long instant, long timeMillis) {
+        boolean carriesKeys = carriesKeys(table);
+        // A commit's later rows supersede its earlier ones, so its files are not settled past it.
+        long settledThrough = carriesKeys ? instant - 1 : instant;
+        List<DataFile> files = new ArrayList<>();
+        for (int i = 0; i < parts.size(); i++) {
+            ParquetSource data = parts.get(i).data();
+            if (data != null && data.rows() > 0) {
+                VectorRef vector = vectors.get(i);
+                files.add(new DataFile(
+                        firstId + files.size(),
+                        data,
+                        instant,
+                        i,
+                        DataFile.NOT_REMOVED,
+                        settledThrough,
+                        vector == null ? null : vector.since(timeMillis),
+                        registers && data.outsideStore(),
+                        carriesKeys));
+            }
+        }
+        return files;
     }
 
     public static boolean neverWritten(TableState state) {
@@ -101,6 +157,9 @@ public record Committed(
         if (firstImport && !neverWritten(state)) {
             throw ErrorCode.UNAVAILABLE.error("Another commit came before this first import. Repeat the request.");
         }
+        if (staged != null) {
+            staged.check(state, filesJudgedAt);
+        }
         terms.check(state);
         return Verdict.RECORD;
     }
@@ -109,35 +168,18 @@ public record Committed(
     public void apply(Draft draft) {
         draft.ledger = draft.ledger.plus(claim, draft.instant);
 
-        boolean carriesKeys = draft.header.schema().keyed() && !firstImport;
-        if (carriesKeys) {
+        if (carriesKeys(draft.header)) {
             draft.tail = draft.tail.plus(new TailCommit(
                     draft.instant,
                     parts.stream()
                             .map(part -> Objects.requireNonNull(part.keys()))
                             .toList()));
         }
-        // A commit's later rows supersede its earlier ones, so its files are not settled past it.
-        long settledThrough = carriesKeys ? draft.instant - 1 : draft.instant;
-        for (int i = 0; i < parts.size(); i++) {
-            ParquetSource data = parts.get(i).data();
-            if (data != null && data.rows() > 0) {
-                VectorRef vector = vectors.get(i);
-
-                draft.addFile(
-                        new DataFile(
-                                draft.files.nextId(),
-                                data,
-                                draft.instant,
-                                i,
-                                DataFile.NOT_REMOVED,
-                                settledThrough,
-                                vector == null ? null : vector.since(draft.timeMillis),
-                                registers && data.outsideStore(),
-                                carriesKeys),
-                        parts.get(i).entries());
-            }
+        if (staged != null) {
+            staged.apply(draft);
         }
+        files(draft.header, draft.files.nextId(), draft.instant, draft.timeMillis)
+                .forEach(file -> draft.addFile(file, parts.get(file.part()).entries()));
         if (firstImport) {
             // Earlier deletes had no row to kill, and lookups take the tail's last write of a key for its latest.
             draft.tail = draft.tail.with(DeleteLog.empty(draft.instant, draft.files.nextId()));

@@ -8,6 +8,7 @@ import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
@@ -112,7 +113,18 @@ public final class Draft {
         updateIndex(indexId, index -> index.with(update.apply(index.coverage())));
     }
 
-    /** The only way in for a file: for each index it is covered by the entries that it brings, or else it is debt. */
+    /** Staged files bring no entries, so they are every index's debt. */
+    void adoptFiles(long owner, int pages, long foldedThrough) {
+        long firstId = files.nextId();
+        files = files.adopting(owner, pages, instant, foldedThrough);
+        for (Index index : indexes.values()) {
+            if (index.maintained() && firstId < files.nextId()) {
+                updateCoverage(index.id(), coverage -> coverage.plusDebt(firstId, files.nextId()));
+            }
+        }
+    }
+
+    /** For each index a new file is covered by the entries that it brings, or else it is debt. */
     void addFile(DataFile file, Map<Long, List<Shard>> entries) {
         files = files.add(file);
         for (Index index : indexes.values()) {
@@ -135,7 +147,7 @@ public final class Draft {
                 instant,
                 horizon,
                 leader,
-                files,
+                files.keepingIntakes(owner -> owner == Intake.FOLLOWER || pins.containsKey(owner)),
                 tail,
                 indexes,
                 pins,

@@ -19,6 +19,6 @@ public record PathsSpelled(Map<Long, Long> spellings) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.following = Objects.requireNonNull(draft.following).withSpellings(spellings);
+        draft.following = Objects.requireNonNull(draft.following).withSpellings(spellings, draft.before);
     }
 }

@@ -8,7 +8,10 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FilePage;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -39,8 +42,18 @@ public record SnapshotsFollowed(
     /**
      * @param sinceMillis when the snapshot became the current one
      * @param added they get the table's next file ids, in this order
+     * @param stagedPages the files of so many of the follower's {@link Intake} come before those
      */
-    public record Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {}
+    public record Step(
+            SourceSnapshot snapshot,
+            long sinceMillis,
+            List<Added> added,
+            List<Long> removed,
+            @Since(FilePage.FEATURE_LEVEL) int stagedPages) {
+        public Step(SourceSnapshot snapshot, long sinceMillis, List<Added> added, List<Long> removed) {
+            this(snapshot, sinceMillis, added, removed, 0);
+        }
+    }
 
     public record Added(ParquetSource source, Provenance provenance) {}
 
@@ -65,6 +78,7 @@ public record SnapshotsFollowed(
 
         Checks.require(
                 !steps.isEmpty() || Following.lacksDeletes(state), "An instant that could be read never changes");
+        steps.forEach(step -> FilesStaged.requireAll(state, Intake.FOLLOWER, step.stagedPages));
         if (vectors != null) {
             Checks.pin(state, vectors.pin);
             Checks.require(
@@ -122,6 +136,8 @@ public record SnapshotsFollowed(
         Following following = Objects.requireNonNull(draft.following);
         TreePMap<Long, Provenance> provenances = following.provenances().minusAll(step.removed);
         step.removed.forEach(id -> draft.files = draft.files.remove(id, draft.instant));
+        FileSet.Totals kept = draft.files.live();
+        draft.adoptFiles(Intake.FOLLOWER, step.stagedPages, foldedThrough);
         for (Added added : step.added) {
             long id = draft.files.nextId();
             provenances = provenances.plus(id, added.provenance);
@@ -141,7 +157,7 @@ public record SnapshotsFollowed(
         draft.note(
                 Event.Kind.SNAPSHOT,
                 snapshot.operation() + " " + snapshot.id(),
-                step.added.size(),
-                step.added.stream().mapToLong(added -> added.source.rows()).sum());
+                draft.files.live().files() - kept.files(),
+                draft.files.live().rows() - kept.rows());
     }
 }

@@ -5,7 +5,6 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -22,7 +21,7 @@ import org.pcollections.TreePMap;
 
 /**
  * The bytes of a checkpoint. A large one is divided into {@link CheckpointParts}, so that no array holds it, and its long
- * lists into slices, so that all cores can decode them.
+ * lists into slices, so that all cores can decode them. It leaves out the contents of {@link CheckpointPages}.
  *
  * <pre>
  * checkpoint = whole | divided | sliced
@@ -55,7 +54,7 @@ record CheckpointForm(int sliceEntries) {
         static final Lists EMPTY = new Lists(TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
 
         static Lists of(TableState state) {
-            return new Lists(state.files().byId(), state.tail().commits(), state.history(), state.snapshots());
+            return new Lists(state.files().loose(), state.tail().commits(), state.history(), state.snapshots());
         }
 
         int longest() {
@@ -64,7 +63,7 @@ record CheckpointForm(int sliceEntries) {
 
         Head putInto(Head head) {
             TableState state = head.state();
-            FileSet set = state.files();
+
             Tail keys = state.tail();
             return new Head(
                     head.slot(),
@@ -74,7 +73,7 @@ record CheckpointForm(int sliceEntries) {
                             state.instant(),
                             state.horizon(),
                             state.leader(),
-                            new FileSet(files, set.nextId(), set.live(), set.stored()),
+                            state.files().withLoose(files),
                             keys.withCommits(tail, keys.keyCount()),
                             state.indexes(),
                             state.pins(),

@@ -11,6 +11,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.state.PackedFiles;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import java.util.stream.Stream;
  * log/TABLE/slots/N         batch N, created with put-if-absent
  * log/TABLE/checkpoints/~N  the head after slot N
  * log/TABLE/checkpoints/part-NAME-~N  a part of it, if it is large
+ * log/TABLE/pages/NAME      a page that checkpoints share
  * log/TABLE/boundaries/~G   the G-th boundary: slots below it may have been deleted, so they prove nothing
  * witness/TABLE/~N          slot N was written
  * log/TABLE/witness/~N      the same again, if the log has a store of its own
@@ -47,6 +50,7 @@ public final class TableLog {
     private static final int NUMBER_DIGITS = 16;
     private static final String PART = "part-";
     private static final int PART_BYTES = 16 << 20;
+    private static final int PARALLEL_PAGE_WRITES = 8;
     public static final int SLICE_ENTRIES = 20_000;
 
     public record Checkpoint(long slot, long bytes) {}
@@ -64,6 +68,7 @@ public final class TableLog {
     private final Witness nearWitness;
     private final String tableId;
     private final SlotNotes notes;
+    private final PageStore pages;
 
     public TableLog(ObjectStore store, String tableId) {
         this(store, tableId, FeatureLevel.NEWEST);
@@ -82,6 +87,7 @@ public final class TableLog {
         this.slots = folderOf(tableId) + "slots/";
         this.checkpoints = folderOf(tableId) + "checkpoints/";
         this.boundaries = folderOf(tableId) + "boundaries/";
+        this.pages = new PageStore(store, folderOf(tableId) + "pages/");
         this.witness = Witness.of(store, tableId);
         this.nearWitness =
                 witness.sharesStoreWith(FOLDER) ? witness : Witness.in(store, folderOf(tableId) + "witness/");
@@ -111,12 +117,29 @@ public final class TableLog {
         return writeCheckpoint(head, SLICE_ENTRIES);
     }
 
-    /** The object that names the parts comes last, so a checkpoint that is listed is whole. */
     public Checkpoint writeCheckpoint(Head head, int sliceEntries) {
+        return writeCheckpoint(head, sliceEntries, writes -> writes.forEach(Runnable::run));
+    }
+
+    /** Writes several pages at a time. */
+    public Checkpoint writeCheckpoint(Head head, int sliceEntries, Scheduler scheduler) {
+        return writeCheckpoint(
+                head,
+                sliceEntries,
+                writes -> scheduler.map(writes, PARALLEL_PAGE_WRITES, write -> {
+                    write.run();
+                    return true;
+                }));
+    }
+
+    /** The object that names the parts and pages comes last, so a checkpoint that is listed is whole. */
+    private Checkpoint writeCheckpoint(Head head, int sliceEntries, Consumer<List<Runnable>> runAll) {
         checkWritable(head.state(), head);
+        Head rest = pages.write(head, Math.min(sliceEntries, PackedFiles.MOST_FILES), runAll);
         AtomicLong partBytes = new AtomicLong();
-        byte[] bytes = new CheckpointForm(sliceEntries).encode(head, partsOf(head.slot()), partBytes::addAndGet);
+        byte[] bytes = new CheckpointForm(sliceEntries).encode(rest, partsOf(head.slot()), partBytes::addAndGet);
         CheckpointParts.putWhole(store, checkpoint(head.slot()), bytes);
+        pages.noteCheckpoint(head);
         return new Checkpoint(head.slot(), bytes.length + partBytes.get());
     }
 
@@ -152,7 +175,7 @@ public final class TableLog {
 
     /** Deletes what a checkpoint has made needless, after raising the boundary above it. */
     public void trimThrough(long checkpointSlot) {
-        trim(0, checkpointSlot);
+        trim(0, checkpointSlot, true);
     }
 
     /**
@@ -160,15 +183,16 @@ public final class TableLog {
      * versioned bucket must step over every slot that was ever deleted.
      */
     public void trimFromBoundaryThrough(long checkpointSlot) {
-        trim(boundary().firstSlot() - 1, checkpointSlot);
+        trim(boundary().firstSlot() - 1, checkpointSlot, false);
     }
 
-    private void trim(long afterSlot, long checkpointSlot) {
+    private void trim(long afterSlot, long checkpointSlot, boolean thorough) {
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);
         store.delete(slotsAfter(afterSlot, Integer.MAX_VALUE)
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
+        pages.trim(checkpointSlot, thorough);
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
@@ -206,6 +230,11 @@ public final class TableLog {
         return location.startsWith(slots)
                 ? number(location) <= through
                 : location.startsWith(checkpoints) && slotOf(location) < through;
+    }
+
+    /** Whether a location is that of a page which neither this state nor a later one has. */
+    public boolean isPageLeftBy(TableState state, String location) {
+        return pages.hasLeft(state, location);
     }
 
     /** When the oldest slot above the boundary was stamped. */
@@ -330,12 +359,19 @@ public final class TableLog {
     }
 
     Head readCheckpoint(long slot, Scheduler scheduler) {
+        return readCheckpoint(slot, TableState.UNBORN, scheduler);
+    }
+
+    /** @param earlier the pages that it has are not read again */
+    Head readCheckpoint(long slot, TableState earlier, Scheduler scheduler) {
         Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), partsOf(slot), scheduler);
         if (head.slot() != slot) {
             throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
         }
         checkReadable(head.state());
-        return head;
+        Head whole = pages.read(head, earlier, scheduler);
+        pages.noteCheckpoint(whole);
+        return whole;
     }
 
     /** Older nodes may still follow a table that is below this node's level, so they must be able to read the value. */

@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 
 /**
  * An index's runs by id, and the ids of the files outside the backfill's share that no run covers.
@@ -24,10 +23,10 @@ import org.pcollections.TreePSet;
 public record Coverage(
         TreePMap<Long, StoredRun> runs,
         long nextRunId,
-        TreePSet<Long> debt,
+        IdSet debt,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) TreePMap<Long, Merge> merges,
         @Since(ErasedEntries.FEATURE_LEVEL) @Nullable TreePMap<Long, ErasedEntries> erased) {
-    static final Coverage EMPTY = new Coverage(TreePMap.empty(), 0, TreePSet.empty(), TreePMap.empty(), null);
+    static final Coverage EMPTY = new Coverage(TreePMap.empty(), 0, IdSet.EMPTY, TreePMap.empty(), null);
 
     public Coverage {
         merges = Objects.requireNonNullElse(merges, TreePMap.empty());
@@ -60,6 +59,11 @@ public record Coverage(
 
     public Coverage plusDebt(List<Long> fileIds) {
         return new Coverage(runs, nextRunId, debt.plusAll(fileIds), merges, erasedBut(fileIds));
+    }
+
+    /** For new files, from one id up to another. */
+    public Coverage plusDebt(long fromId, long toId) {
+        return new Coverage(runs, nextRunId, debt.plus(fromId, toId), merges, erased);
     }
 
     public Coverage minusDebt(List<Long> fileIds) {

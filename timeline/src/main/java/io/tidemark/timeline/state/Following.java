@@ -16,7 +16,7 @@ import org.pcollections.TreePMap;
  *
  * @param uuid tells the source from a later table of the same name
  * @param position the last snapshot followed; null before the first
- * @param provenances of the files in the latest instant, by id
+ * @param provenances by id, of the live files whose page does not have it. Ask {@link TableState#provenanceOf}.
  * @param problem why the last attempt to catch up failed, if it did
  * @param spelled whether the provenances have their spellings
  * @param comparedAt the instant of the last comparison with the source, or 0 while the earlier snapshots are in doubt
@@ -104,14 +104,33 @@ public record Following(
                 source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes, unappliedKey);
     }
 
-    public Following withSpellings(Map<Long, Long> spellings) {
+    public Following withSpellings(Map<Long, Long> spellings, TableState state) {
         TreePMap<Long, Provenance> all = provenances;
         for (Map.Entry<Long, Long> file : spellings.entrySet()) {
             all = all.plus(
                     file.getKey(),
-                    Objects.requireNonNull(all.get(file.getKey())).withSpelling(file.getValue()));
+                    Objects.requireNonNull(state.provenanceOf(file.getKey())).withSpelling(file.getValue()));
         }
         return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames, notes, unappliedKey);
+    }
+
+    /** Lets go of the provenances in a range of ids that a page now has. */
+    public Following withoutPacked(FileSet files, long fromId, long toId) {
+        List<Long> packed = provenances.subMap(fromId, toId).entrySet().stream()
+                .filter(file -> file.getValue().equals(files.packedProvenance(file.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
+        return new Following(
+                source,
+                uuid,
+                position,
+                provenances.minusAll(packed),
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey);
     }
 
     public Following withComparedAt(long instant) {

@@ -148,7 +148,11 @@ public record Ledger(
 
     /** The receipts of files whose instants no longer matter, since their requests are forgotten. */
     public List<ReceiptKey> oldReceipts() {
-        return OldReceipts.before(takenIn, voidBefore);
+        return OldReceipts.at(takenIn, taken -> taken < voidBefore);
+    }
+
+    public List<ReceiptKey> receiptsAfter(long instant) {
+        return OldReceipts.at(takenIn, taken -> taken > instant);
     }
 
     public Ledger archiving(List<ReceiptKey> moved, List<ReceiptRun> replaced, ReceiptRun run) {
@@ -184,7 +188,7 @@ public record Ledger(
                 + " is older than the time for which requests are remembered");
     }
 
-    private static TidemarkException used(String what, long instant) {
+    public static TidemarkException used(String what, long instant) {
         return ErrorCode.REFUSED.error(
                 what + " was already committed by another request, or voided by cleanup, at instant " + instant);
     }

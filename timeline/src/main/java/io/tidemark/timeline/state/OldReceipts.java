@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.pcollections.TreePMap;
 
@@ -14,11 +15,11 @@ final class OldReceipts {
 
     private OldReceipts() {}
 
-    static List<ReceiptKey> before(Receipts receipts, long instant) {
+    static List<ReceiptKey> at(Receipts receipts, LongPredicate instants) {
         List<ReceiptKey> old = new ArrayList<>();
         receipts.buckets().forEach((number, bucket) -> {
             for (int i = 0; i < bucket.length; i += STRIDE) {
-                if (bucket[i + 2] < instant) {
+                if (instants.test(bucket[i + 2])) {
                     old.add(new ReceiptKey(number, bucket[i], bucket[i + 1]));
                 }
             }

@@ -40,6 +40,8 @@ public record TableState(
         TreePMap<Long, Snapshot> snapshots,
         @Nullable Following following) {
 
+    private static final long HEAP_PER_LISTED_FILE = 1350;
+
     /** The state before a log's first record. */
     public static final TableState UNBORN = new TableState(
             new TableHeader("", "", new Schema(List.of(), List.of()), Retention.DEFAULT, false),
@@ -94,18 +96,42 @@ public record TableState(
         return file == null ? null : tail.current(file);
     }
 
-    /** In id order. */
+    /** In id order. See {@link #listable}. */
     public Stream<DataFile> filesAt(long at) {
-        return files.all().filter(file -> file.visibleAt(at)).map(tail::current);
+        return listable(filesAt(at, FileQuery.ANY));
     }
 
     public Stream<DataFile> filesAt(long at, FileTrait trait) {
-        return files.with(trait).filter(file -> file.visibleAt(at)).map(tail::current);
+        return filesAt(at, FileQuery.with(trait));
     }
 
-    /** The files of every retained instant, in id order. */
+    public Stream<DataFile> filesAt(long at, FileQuery query) {
+        return files.matching(query).filter(file -> file.visibleAt(at)).map(tail::current);
+    }
+
+    /** The files of every retained instant, in id order. See {@link #listable}. */
     public Stream<DataFile> retainedFiles() {
-        return retainedFiles(0, Long.MAX_VALUE);
+        return listable(retainedFiles(FileQuery.ANY));
+    }
+
+    /**
+     * Callers may keep all that they take, so this throws {@code too_large} once they have taken many files of a table that
+     * would not fit the heap unpacked. One that keeps none passes {@link FileQuery#ANY} instead.
+     */
+    private Stream<DataFile> listable(Stream<DataFile> all) {
+        long most = Runtime.getRuntime().maxMemory() / HEAP_PER_LISTED_FILE;
+        if (files.paged() == null || files.stored().files() <= most) {
+            return all;
+        }
+        int[] taken = {0};
+        return all.map(file -> {
+            if (++taken[0] > most / 100) {
+                throw ErrorCode.TOO_LARGE.error("This needs a list of all "
+                        + files.stored().files() + " files of table '" + name() + "', and this server's heap can list "
+                        + most + ". Give it more memory, or narrow the request through an index.");
+            }
+            return file;
+        });
     }
 
     public Stream<DataFile> retainedFiles(long fromId, long toId) {
@@ -114,6 +140,10 @@ public record TableState(
 
     public Stream<DataFile> retainedFiles(FileTrait trait) {
         return retained(files.with(trait));
+    }
+
+    public Stream<DataFile> retainedFiles(FileQuery query) {
+        return retained(files.matching(query));
     }
 
     /** Each life of the file at a location that a retained instant has. */
@@ -126,8 +156,31 @@ public record TableState(
     }
 
     public boolean retains(long fileId) {
-        DataFile file = files.find(fileId);
-        return file != null && file.removedAt() > horizon;
+        return files.removedAt(fileId) > horizon;
+    }
+
+    /** Null unless the file is in the latest instant of a followed table. */
+    public @Nullable Provenance provenanceOf(long fileId) {
+        if (following == null || files.removedAt(fileId) != DataFile.NOT_REMOVED) {
+            return null;
+        }
+        return following.provenances().get(fileId) instanceof Provenance loose ? loose : files.packedProvenance(fileId);
+    }
+
+    public TableState with(FileSet otherFiles, TreePMap<Long, Index> otherIndexes) {
+        return new TableState(
+                header,
+                instant,
+                horizon,
+                leader,
+                otherFiles,
+                tail,
+                otherIndexes,
+                pins,
+                ledger,
+                history,
+                snapshots,
+                following);
     }
 
     /** Whether work that is written under this pin can still be committed. */

@@ -96,7 +96,7 @@ class CheckpointFormTest {
         byte[] first = encode(head(10), 1000, AMPLE);
         byte[] slice = new StoredForm<>(new Envelope("TMCS", 1), CheckpointForm.Slice.class)
                 .encode(new CheckpointForm.Slice(
-                        List.copyOf(state.files().byId().values()),
+                        state.files().all().toList(),
                         List.copyOf(state.tail().commits().values()),
                         List.copyOf(state.history().values()),
                         List.copyOf(state.snapshots().values())));

@@ -86,7 +86,7 @@ class LogTest {
         assertThat(replayed.history().tailMap(3L).values())
                 .extracting(Event::detail, Event::caller)
                 .containsExactly(tuple("a", null), tuple("large", "ana"), tuple("b", null));
-        assertThat(replayed.files().byId().values())
+        assertThat(replayed.files().all())
                 .extracting(file -> file.source().location())
                 .containsExactlyElementsOf(Stream.of(List.of("a"), files, List.of("b"))
                         .flatMap(List::stream)

@@ -45,7 +45,7 @@ record ForerunnerRequests(NodeContext node) {
         Ledger ledger = table.ledger();
         String prefix = prefix(table) + table.instant() + "-";
         if (table.following() == null
-                && !ledger.takenIn().buckets().isEmpty()
+                && !(ledger.takenIn().buckets().isEmpty() && ledger.runs().isEmpty())
                 && saved(table.name()).stream().noneMatch(location -> location.startsWith(prefix))) {
             Ledger requests = new Ledger(
                     ledger.recent(),

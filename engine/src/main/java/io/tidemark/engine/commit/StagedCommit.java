@@ -1,0 +1,71 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.Job;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.receipts.ReceiptArchiver;
+import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.FilesStaged;
+import io.tidemark.timeline.change.StagedParts;
+import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FilePage;
+import io.tidemark.timeline.state.Intake;
+import io.tidemark.timeline.state.PackedFiles;
+import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.ReceiptKey;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Records a commit of many files in small steps, so that it holds no other commit up. */
+record StagedCommit(Term term, Committed whole) {
+    private static final int PAGES_PER_BATCH = 4;
+
+    /** Each later commit of files reads a page of each run of receipts, so fewer go into the state. */
+    private static final int MOST_PAGES_OF_RECEIPTS = 4;
+
+    Outcome record() {
+        int pageFiles = term.settings().filesPerPage();
+        if (whole.parts().size() <= pageFiles
+                || term.state().header().level() < FilePage.FEATURE_LEVEL
+                || whole.parts().stream().anyMatch(part -> !part.entries().isEmpty())) {
+            return term.record(whole);
+        }
+        try (Job job = Job.pinned(term, Pin.Kind.CLEAN, Duration.ZERO)) {
+            List<List<DataFile>> pages = Groups.ofSize(
+                    whole.filesBeforeTheirInstant(term.state(), term.scheduler().nowMillis()), pageFiles);
+            stage(job, pages);
+            List<String> files = whole.claim().files();
+            // Cleanup looks only in the state for the receipts of the files that it may delete.
+            if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
+                    || !files.stream().allMatch(Locations::isUri)) {
+                return term.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
+            }
+            List<ReceiptKey> keys =
+                    files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
+            return term.record(whole.with(new StagedParts(
+                    job.pin(),
+                    pages.size(),
+                    new ReceiptArchiver(term).storeAhead(job, keys),
+                    key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)));
+        }
+    }
+
+    private void stage(Job job, List<List<DataFile>> pages) {
+        Intake.Plan plan = new Intake.Plan(0, "", whole.parts().size());
+        Deque<CompletableFuture<Outcome>> sent = new ArrayDeque<>();
+        for (int number = 0; number < pages.size(); number++) {
+            FilesStaged step = new FilesStaged(job.pin(), plan, number, PackedFiles.of(pages.get(number), _ -> null));
+            if (sent.size() == PAGES_PER_BATCH) {
+                job.await(sent.remove());
+            }
+            sent.add(job.record(step));
+        }
+        sent.forEach(job::await);
+    }
+}

@@ -1,0 +1,41 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules that keep a list of files in pages the same as a plain one. */
+final class PageMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "changed-while-packed",
+                    "A file that changes while its page is packed stays loose",
+                    "Go by the page",
+                    new Edit("FileSet", "&& file.equals(page.fileAt(place))", "")),
+            new Mutation(
+                    "expired-while-packed",
+                    "A file that expires while its page is packed stays expired",
+                    "Go by the page",
+                    new Edit("FileSet", "current = current.expiring(place);", "")),
+            new Mutation(
+                    "later-pages",
+                    "A trim spares the pages that came after its checkpoint",
+                    "Delete all that it does not name",
+                    new Edit("CheckpointPages", "&& hasCome(name)", "")),
+            new Mutation(
+                    "adopted-debt",
+                    "The files of a take-in in steps become debt",
+                    "Adopt them as covered",
+                    new Edit("Draft", "coverage.plusDebt(firstId, files.nextId())", "coverage")),
+            new Mutation(
+                            "staged-receipts",
+                            "A commit whose receipts are in a run cannot be repeated under another id",
+                            "Forget the run",
+                            new Edit("StagedParts", "if (receipts != null) {", "if (false) {"))
+                    .after(new Edit("StagedCommit", "MOST_PAGES_OF_RECEIPTS = 4", "MOST_PAGES_OF_RECEIPTS = 0")),
+            new Mutation(
+                    "page-twin",
+                    "A page's twin stands in for it",
+                    "Read only the page",
+                    new Edit("PageStore", "read(folder + name + TWIN)", "read(folder + name)")));
+
+    private PageMutations() {}
+}

@@ -1,0 +1,84 @@
+package io.tidemark.timeline.state;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.core.Since;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePSet;
+
+/**
+ * Packed files in their place in a table.
+ *
+ * @param packedAt the instant of the record that brought it. With the checksum of its files, that names it for good.
+ * @param adoptedAt the instant that added its files, if they were packed beforehand, or else 0
+ * @param foldedThrough likewise, what their {@link DataFile#foldedThrough} counts from
+ * @param expired the places of the files that have expired since
+ * @param packed null only inside a checkpoint, which keeps it in an object of its own
+ */
+@Since(FilePage.FEATURE_LEVEL)
+public record FilePage(
+        long packedAt,
+        int checksum,
+        long firstId,
+        long adoptedAt,
+        long foldedThrough,
+
+        TreePSet<Integer> expired,
+        @Nullable PackedFiles packed) {
+    public static final int FEATURE_LEVEL = 4;
+
+    public static FilePage of(PackedFiles files, long firstId, long instant) {
+        int checksum = Envelope.checksum(files.bytes(), 0, files.bytes().length);
+        return new FilePage(instant, checksum, firstId, 0, 0, TreePSet.empty(), files);
+    }
+
+    public PackedFiles files() {
+        return Objects.requireNonNull(packed);
+    }
+
+    public FilePage withPacked(@Nullable PackedFiles same) {
+        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired, same);
+    }
+
+    /** The id after its last file's. */
+    public long endId() {
+        return idAt(files().count() - 1) + 1;
+    }
+
+    /** How many of its files have not expired. */
+    public int remaining() {
+        return files().count() - expired.size();
+    }
+
+    FilePage adopted(long id, long instant, long folded) {
+        return new FilePage(packedAt, checksum, id, instant, folded, expired, packed);
+    }
+
+    FilePage expiring(int place) {
+        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired.plus(place), packed);
+    }
+
+    long idAt(int place) {
+        return firstId + files().ids().get(place);
+    }
+
+    /** The first place with at least this id. */
+    int placeFrom(long id) {
+        return id <= firstId ? 0 : files().ids().firstFrom(id - firstId);
+    }
+
+    /** Negative if it never had the file, or that has expired. */
+    int placeOf(long id) {
+        long ifNoGaps = id - firstId;
+        int place = ifNoGaps < files().count() && idAt((int) ifNoGaps) == id ? (int) ifNoGaps : placeFrom(id);
+        return place < files().count() && idAt(place) == id && !hasExpired(place) ? place : -1;
+    }
+
+    boolean hasExpired(int place) {
+        return !expired.isEmpty() && expired.contains(place);
+    }
+
+    DataFile fileAt(int place) {
+        return files().file(place, firstId, adoptedAt, foldedThrough);
+    }
+}
