@@ -75,8 +75,11 @@ public final class TimeUnits {
         if (known instanceof Survey survey && survey.since.isEmpty()) {
             return Optional.empty();
         }
-        Set<String> fields = TimesOfDay.possibleFields(
-                Stream.concat(columns, table.schema().keyColumns().stream()).toList());
+        Set<String> fields = TimesOfDay.possibleFields(Stream.concat(
+                        columns.map(column ->
+                                column.path() == null ? column : table.schema().column(column.rootId())),
+                        table.schema().keyColumns().stream())
+                .toList());
         if (fields.isEmpty()) {
             return Optional.empty();
         }

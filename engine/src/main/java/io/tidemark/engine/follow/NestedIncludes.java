@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Index;
@@ -19,7 +20,7 @@ record NestedIncludes(Term term) {
                 IndexPlanned again = new IndexPlanned(
                         index.plan().requestId(),
                         index.name(),
-                        namesNow(index.spec().terms().sources(), false),
+                        index.spec().terms().texts(),
                         index.spec().layout(),
                         index.maxRowsPerSecond(),
                         namesNow(included.askedColumns(), false));
@@ -32,8 +33,8 @@ record NestedIncludes(Term term) {
 
     private List<String> namesNow(List<Column> columns, boolean nested) {
         return columns.stream()
-                .flatMap(old -> term.state().schema().columns().stream()
-                        .filter(now -> now.id() == old.id() && now.type().nested() == nested))
+                .flatMap(old -> FieldPaths.withId(term.state().schema(), old.id()).stream()
+                        .filter(now -> now.type().nested() == nested))
                 .map(Column::name)
                 .toList();
     }

@@ -12,6 +12,8 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Gives the entries of a file that no run covers yet. Every lookup needs them until a worker has indexed the file, as with
@@ -38,13 +40,22 @@ record DebtEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private Optional<KeyBatch> read(DataFile file) {
         long room = Math.min(Integer.MAX_VALUE / 4, readers.cache().budgetBytes() / SHARE_OF_CACHE);
         KeyBuffer all = new KeyBuffer();
+        BooleanSupplier fits =
+                () -> all.sizeInBytes() + 2L * Integer.BYTES * Math.max(0, all.count() - file.rows()) <= room;
+        IntStream.Builder positions = IntStream.builder();
+        int[] rowsBefore = {0};
         scan(file).run(batch -> {
-            for (int i = 0; i < batch.count() && all.sizeInBytes() <= room; i++) {
+            for (int i = 0; i < batch.count() && fits.getAsBoolean(); i++) {
                 all.putEncoded(batch, i);
                 all.endKey();
+                positions.add(rowsBefore[0] + batch.rowOf(i));
             }
+            rowsBefore[0] += batch.rows();
         });
-        return Optional.of(all.batch()).filter(_ -> all.sizeInBytes() <= room);
+        KeyBatch keys = all.batch();
+        int[] keyRows = terms.ofElements() ? positions.build().toArray() : null;
+        return Optional.of(new KeyBatch(keys.bytes(), keys.offsets(), keys.count(), rowsBefore[0], keyRows))
+                .filter(_ -> fits.getAsBoolean());
     }
 
     private KeyScan scan(DataFile file) {
@@ -52,7 +63,9 @@ record DebtEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     }
 
     private static long bytesOf(Optional<KeyBatch> kept) {
-        return kept.map(batch -> batch.bytes().length + (long) Integer.BYTES * batch.offsets().length)
+        return kept.map(batch -> batch.bytes().length
+                        + (long) Integer.BYTES
+                                * (batch.offsets().length + (batch.keyRows() == null ? 0 : batch.count())))
                 .orElse(0L);
     }
 }

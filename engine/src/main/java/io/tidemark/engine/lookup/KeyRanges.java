@@ -1,14 +1,17 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,7 +19,8 @@ import java.util.stream.Collectors;
 /** A condition as sorted, disjoint ranges of encoded keys. */
 public record KeyRanges(List<KeyRange> ranges) {
     public static KeyRanges of(Condition condition, String indexName, IndexSpec index) {
-        KeyEncoder encoder = index.terms().encoder();
+        IndexTerms terms = index.terms();
+        KeyEncoder encoder = terms.encoder();
         boolean equality = condition instanceof Condition.In
                 || (condition instanceof Condition.Encoded encoded && new KeyRanges(encoded.ranges()).allExact());
         if (index.layout() == Layout.HASH && !equality) {
@@ -34,10 +38,13 @@ public record KeyRanges(List<KeyRange> ranges) {
         List<KeyRange> ranges = switch (condition) {
             case Condition.In in ->
                 in.values().stream()
-                        .flatMap(value -> encoder.leading(value).stream())
+                        .flatMap(value -> encoder.leading(terms.applyTo(value)).stream())
                         .toList();
-            case Condition.Prefix prefix -> List.of(encoder.prefix(prefix.leading()));
-            case Condition.Range range -> List.of(encoder.range(range.from(), range.to()));
+            case Condition.Prefix prefix -> List.of(encoder.prefix(terms.applyTo(prefix.leading())));
+            case Condition.Range range ->
+                List.of(encoder.range(
+                        range.from() == null ? null : terms.applyTo(range.from()),
+                        range.to() == null ? null : terms.applyTo(range.to())));
             case Condition.IsNull _ -> List.of(encoder.isNull());
             case Condition.Encoded encoded -> encoded.ranges();
         };
@@ -61,6 +68,22 @@ public record KeyRanges(List<KeyRange> ranges) {
                 .filter(keys -> keys.size() == 1)
                 .map(keys -> KeyDigest.of(keys.getFirst(), 0, keys.getFirst().length))
                 .collect(Collectors.toSet());
+    }
+
+    /** Whether several entries of one row can lie in them. */
+    boolean mayRepeatRowsOf(IndexSpec index) {
+        return index.terms().ofElements() && !oneKey();
+    }
+
+    /** The rows of the batch that have a key in them. */
+    BitSet rowsIn(KeyBatch keys) {
+        BitSet rows = new BitSet();
+        keys.forEach(0, (row, bytes, start, end) -> {
+            if (contains(bytes, start, end)) {
+                rows.set(row);
+            }
+        });
+        return rows;
     }
 
     public boolean contains(byte[] bytes, int start, int end) {

@@ -2,8 +2,10 @@ package io.tidemark.engine.lookup;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +69,10 @@ final class OrderedLookup implements ReadAhead.Reads {
             all.addAll(entries);
             bytes += entries.stream().mapToLong(EntryWindow::weight).sum();
         }
+        // A row has an entry for each element of a list.
+        Set<Long> seen = new HashSet<>();
         entries = all.stream()
-                .filter(entry -> entry.address() > after)
+                .filter(entry -> entry.address() > after && seen.add(entry.address()))
                 .sorted(Comparator.comparingLong(Entry::address))
                 .toList();
         return true;

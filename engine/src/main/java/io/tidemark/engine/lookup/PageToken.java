@@ -4,14 +4,12 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -81,7 +79,7 @@ record PageToken(
     }
 
     /** For an answer in the index's order. */
-    Entry lastEntry(TableView view, IndexSpec index) {
+    Entry lastEntry(TableView view, FirstMatches matches) {
         if (!keyLeftOut) {
             return new Entry(Objects.requireNonNull(lastKey), lastAddress);
         }
@@ -91,12 +89,13 @@ record PageToken(
             throw ErrorCode.INVALID.error(CHANGED);
         }
         List<byte[]> keys = new ArrayList<>();
-        index.entries(view.readers().parquet().open(file.source()))
+        matches.index()
+                .entries(view.readers().parquet().open(file.source()))
                 .run(
                         position,
                         position + 1,
-                        batch -> batch.forEach(
-                                position, (_, bytes, start, end) -> keys.add(Arrays.copyOfRange(bytes, start, end))));
+                        entries ->
+                                keys.add(matches.firstOf(entries).orElseThrow(() -> ErrorCode.INVALID.error(CHANGED))));
         return new Entry(keys.getFirst(), lastAddress);
     }
 

@@ -18,6 +18,7 @@ import io.tidemark.store.BulkReads;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -138,10 +139,16 @@ final class RowFetcher {
     }
 
     private List<Row> fetch(List<Entry> entries, ReadRoom room) {
-        Map<Long, Row> live = fetch(
-                        entries.stream().mapToLong(Entry::address).sorted().toArray(), room)
-                .stream()
-                .collect(Collectors.toMap(Row::address, row -> row));
+        Map<Long, Row> live =
+                fetch(
+                                entries.stream()
+                                        .mapToLong(Entry::address)
+                                        .sorted()
+                                        .distinct()
+                                        .toArray(),
+                                room)
+                        .stream()
+                        .collect(Collectors.toMap(Row::address, row -> row));
         return entries.stream()
                 .filter(entry -> live.containsKey(entry.address()))
                 .map(entry -> new Row(
@@ -266,11 +273,11 @@ final class RowFetcher {
         List<Column> columns = want.columns();
         boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
         List<Object[]> values = known != null ? known : read(check.file(), columns, positions, room);
-        @Nullable KeyBatch hashed = hashedTerms == null ? null : keysOf(values, columns, hashedTerms);
+        @Nullable BitSet matching = hashedTerms == null ? null : ranges.rowsIn(keysOf(values, columns, hashedTerms));
         @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, IndexTerms.of(keyColumns)) : null;
         List<Row> rows = new ArrayList<>();
         for (int i = 0; i < positions.length; i++) {
-            if (hashed == null || ranges.contains(hashed.bytes(), hashed.offsets()[i], hashed.offsets()[i + 1])) {
+            if (matching == null || matching.get(i)) {
                 if (keys != null) {
                     check.offer(positions[i], keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
                 }
@@ -296,7 +303,7 @@ final class RowFetcher {
         return keys.batch();
     }
 
-    private static List<Column> union(List<Column> first, List<Column> second) {
+    static List<Column> union(List<Column> first, List<Column> second) {
         List<Column> all = new ArrayList<>(first);
         for (Column column : second) {
             if (all.stream().noneMatch(other -> other.id() == column.id())) {

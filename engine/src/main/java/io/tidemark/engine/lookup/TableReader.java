@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.TimeUnits;
@@ -13,6 +14,7 @@ import io.tidemark.engine.verify.Verifier;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.change.Change;
@@ -24,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -54,6 +57,10 @@ public final class TableReader {
             LongPredicate files,
             boolean takenWhole,
             boolean descending) {
+        FirstMatches firstMatches() {
+            return new FirstMatches(index, ranges, descending, columns);
+        }
+
         boolean needsNoValues() {
             return columns.isEmpty() && index.layout() == Layout.SORTED;
         }
@@ -133,7 +140,9 @@ public final class TableReader {
         }
         for (Index index : state.indexes().values()) {
             // A value of a sorted index may be frequent, and so cost many blocks.
-            if (index.ready() && (index.spec().layout() == Layout.HASH || row % 8 == 0)) {
+            if (index.ready()
+                    && index.spec().terms().plain()
+                    && (index.spec().layout() == Layout.HASH || row % 8 == 0)) {
                 Object[] value = readers.parquet()
                         .fetch(file.source(), index.spec().terms().leadingColumns(), new int[] {row})
                         .getFirst();
@@ -194,7 +203,7 @@ public final class TableReader {
     public Answer scan(ReadOptions options) {
         TableState state = source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
-        List<Column> columns = columns(state.schema(), options);
+        List<Column> columns = columns(state, options);
         timeUnits.checkRead(state, start.instant(), columns.stream());
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
@@ -327,7 +336,7 @@ public final class TableReader {
             ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.terms().values()), indexName, index);
-        List<Column> columns = columns(state.schema(), options);
+        List<Column> columns = columns(state, options);
         if (options.order().ofIndex() && index.layout() == Layout.HASH) {
             throw ErrorCode.INVALID.error(
                     "Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
@@ -335,6 +344,7 @@ public final class TableReader {
         boolean inIndexOrder = options.order().ofIndex()
                 || (options.order() == ReadOptions.Order.CHEAPEST
                         && index.covering()
+                        && !ranges.mayRepeatRowsOf(index)
                         && CoveredRows.possible(index, state.schema(), columns));
         boolean descending = options.order() == ReadOptions.Order.DESCENDING;
         int query = Objects.hash(state.id(), index.id(), ranges.fingerprint());
@@ -355,7 +365,8 @@ public final class TableReader {
         IndexSpec index = question.index();
         long after = place.lastAddress();
         if (place.lastKey() != null) {
-            return inIndexOrder(question, view, place.lastEntry(view, index), limit, fetches, room, trace);
+            return inIndexOrder(
+                    question, view, place.lastEntry(view, question.firstMatches()), limit, fetches, room, trace);
         }
         if (index.covering()
                 && !question.takenWhole()
@@ -400,6 +411,17 @@ public final class TableReader {
                 view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace);
     }
 
+    private Function<List<Entry>, Iterator<Row>> fetchingEntries(
+            TableView view, Question question, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
+        if (!question.ranges().mayRepeatRowsOf(question.index())) {
+            return fetcher(view, question, fetches, room, trace)::fetch;
+        }
+        FirstMatches first = question.firstMatches();
+        RowFetcher fetcher = new RowFetcher(
+                view, fetches, spread(), question.index(), question.ranges(), first.columns(), room, trace);
+        return entries -> first.among(fetcher.fetch(entries));
+    }
+
     private SpreadFetch spread() {
         return new SpreadFetch(
                 readers.scheduler(),
@@ -417,7 +439,8 @@ public final class TableReader {
             ReadRoom room,
             ReadTrace trace) {
         Index index = ready(view.state().index(question.index().id()));
-        boolean covered = CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
+        boolean covered = !question.ranges().mayRepeatRowsOf(index.spec())
+                && CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
         if (covered) {
             trace.note(() -> "The index has all the columns, so no row is fetched");
         }
@@ -425,7 +448,7 @@ public final class TableReader {
                 new EntryFinder(view, index, question.ranges(), question.files(), trace),
                 covered
                         ? new CoveredRows(view, index.spec(), question.columns())::of
-                        : fetcher(view, question, fetches, room, trace)::fetch,
+                        : fetchingEntries(view, question, fetches, room, trace),
                 covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
                 trace,
                 after,
@@ -505,13 +528,20 @@ public final class TableReader {
         return start;
     }
 
-    private static List<Column> columns(Schema schema, ReadOptions options) {
+    private static List<Column> columns(TableState state, ReadOptions options) {
+        Schema schema = state.schema();
         List<String> names = options.columns();
         if (options.addresses()) {
             return List.of();
         }
-        return names == null
-                ? schema.columns()
-                : names.stream().map(schema::column).toList();
+        if (names == null) {
+            return schema.columns();
+        }
+        List<Column> columns =
+                names.stream().map(name -> FieldPaths.readable(schema, name)).toList();
+        // Workers fetch some of the rows.
+        columns.forEach(column -> Optional.ofNullable(column.path())
+                .ifPresent(path -> FeatureLevel.checkAllows(state.header().level(), path)));
+        return columns;
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lookup in one index that finds every row matching some conditions.
+ * A lookup in one index that finds every row matching some conditions. Under a function it finds others too.
  *
  * @param answered the conditions that went into the lookup
  */
@@ -28,9 +29,14 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
         KeyEncoder encoder = index.terms().encoder();
         Set<ColumnFilter> answered = new HashSet<>();
         List<Object[]> leads = List.<Object[]>of(new Object[0]);
-        for (Column column : index.terms().leadingColumns()) {
+        IndexTerms terms = index.terms();
+        for (int term = 0; term < terms.size(); term++) {
+            Column column = terms.fields().get(term);
+            boolean ordered = terms.keepsOrder(term);
             List<ColumnFilter> own = conditions.stream()
-                    .filter(condition -> condition.column().id() == column.id())
+                    .filter(condition -> condition.column().id() == column.id() && !column.inList())
+                    .filter(condition -> ordered
+                            || !(condition instanceof ColumnFilter.From || condition instanceof ColumnFilter.To))
                     .toList();
             Optional<ColumnFilter.OneOf> equality = own.stream()
                     .flatMap(condition ->
@@ -75,10 +81,11 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     private static List<KeyRange> within(
             KeyEncoder encoder, IndexSpec index, List<Object[]> leads, List<ColumnFilter> bounds) {
         List<KeyRange> ranges = new ArrayList<>();
-        for (Object[] lead : leads) {
+        for (Object[] stored : leads) {
+            @Nullable Object[] lead = index.terms().applyTo(stored);
             KeyRange range = lead.length == 0 ? new KeyRange(new byte[0], null) : startingWith(encoder, index, lead);
             for (ColumnFilter bound : bounds) {
-                range = intersect(range, rangeOf(encoder, index, lead, bound));
+                range = intersect(range, rangeOf(encoder, index, stored, bound));
             }
             if (range.to() == null || Arrays.compareUnsigned(range.from(), range.to()) < 0) {
                 ranges.add(range);
@@ -90,14 +97,14 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
     private static KeyRange rangeOf(KeyEncoder encoder, IndexSpec index, Object[] lead, ColumnFilter bound) {
         KeyRange everything = new KeyRange(new byte[0], null);
         return switch (bound) {
-            case ColumnFilter.Prefix prefix -> encoder.prefix(append(lead, prefix.start()));
+            case ColumnFilter.Prefix prefix -> encoder.prefix(index.terms().applyTo(append(lead, prefix.start())));
             case ColumnFilter.From from -> {
-                Object[] values = append(lead, from.value());
+                @Nullable Object[] values = index.terms().applyTo(append(lead, from.value()));
                 byte[] after = from.inclusive() ? null : after(encoder, index, values);
                 yield after == null ? encoder.range(values, null) : new KeyRange(after, null);
             }
             case ColumnFilter.To to -> {
-                Object[] values = append(lead, to.value());
+                @Nullable Object[] values = index.terms().applyTo(append(lead, to.value()));
                 byte[] end = to.inclusive()
                         ? after(encoder, index, values)
                         : encoder.range(values, null).from();
@@ -108,12 +115,12 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
         };
     }
 
-    private static KeyRange startingWith(KeyEncoder encoder, IndexSpec index, Object[] values) {
+    private static KeyRange startingWith(KeyEncoder encoder, IndexSpec index, @Nullable Object[] values) {
         return new KeyRange(encoder.range(values, null).from(), after(encoder, index, values));
     }
 
     /** The first key after all those whose first columns equal the values. */
-    private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, Object[] values) {
+    private static byte @Nullable [] after(KeyEncoder encoder, IndexSpec index, @Nullable Object[] values) {
         byte[] lowest = encoder.range(values, null).from();
         return (values.length == index.terms().size() ? KeyRange.exactly(lowest) : KeyRange.startingWith(lowest)).to();
     }

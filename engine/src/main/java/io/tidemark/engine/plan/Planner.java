@@ -45,8 +45,13 @@ public final class Planner {
 
     /** Those of the files in which each value is known to be null or to meet the condition, so that no row needs the test. */
     public Set<Long> proving(ColumnFilter bound, Collection<Long> files) {
-        return new FileStatistics(reader, state)
-                .within(files, bound.column(), IndexProbe.rangesOf(bound).getFirst());
+        return bound.column().path() != null
+                ? Set.of()
+                : new FileStatistics(reader, state)
+                        .within(
+                                files,
+                                bound.column(),
+                                IndexProbe.rangesOf(bound).getFirst());
     }
 
     TableReader reader() {
@@ -120,7 +125,7 @@ public final class Planner {
         return selection != null && selection.files().size() <= 1 && selection.rows() <= Selection.FEW_ROWS;
     }
 
-    /** The most selective index first: equalities before ranges, and more columns before fewer. */
+    /** The most selective index first: equalities before ranges, more columns before fewer, and then fewer functions. */
     private List<Map.Entry<Index, IndexProbe>> probes(List<ColumnFilter> conditions) {
         Set<ColumnFilter> answered = new HashSet<>();
         Comparator<IndexProbe> selective = Comparator.comparing(Planner::isEquality)
@@ -128,6 +133,8 @@ public final class Planner {
                 .reversed();
         return state.indexes().values().stream()
                 .filter(Index::ready)
+                .sorted(Comparator.comparing(
+                        index -> index.spec().terms().functions().size()))
                 .flatMap(
                         index -> IndexProbe.of(index.spec(), conditions).map(probe -> Map.entry(index, probe)).stream())
                 .sorted(Map.Entry.comparingByValue(selective))
@@ -159,7 +166,10 @@ public final class Planner {
             boolean indexed = probes.stream()
                     .map(Map.Entry::getValue)
                     .anyMatch(probe -> isEquality(probe) && probe.answered().contains(condition));
-            if (!indexed && state.following() == null && !(condition instanceof ColumnFilter.IsNull)) {
+            if (!indexed
+                    && state.following() == null
+                    && condition.column().path() == null
+                    && !(condition instanceof ColumnFilter.IsNull)) {
                 Set<Long> admitted = new FileStatistics(reader, state)
                         .admitting(
                                 filesOf(selection).map(DataFile::id).toList(),

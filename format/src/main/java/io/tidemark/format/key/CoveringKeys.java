@@ -18,10 +18,10 @@ public final class CoveringKeys {
         int[] offsets = keys.offsets();
         for (int i = 0; i < keys.count(); i++) {
             entries.putBytes(keys.bytes(), offsets[i], offsets[i + 1] - offsets[i], false);
-            entries.putEncoded(carried, i);
+            entries.putEncoded(carried, keys.rowOf(i));
             entries.endKey();
         }
-        return entries.batch();
+        return entries.batch().inRowsOf(keys);
     }
 
     /** The entries whose keys are in the range. */

@@ -1,11 +1,30 @@
 package io.tidemark.format.key;
 
-/** Encoded keys of consecutive rows: key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. Reused by its maker. */
-public record KeyBatch(byte[] bytes, int[] offsets, int count) {
-    /** Gives each key, numbered from {@code firstPosition} on. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encoded keys of consecutive rows: key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. Reused by its maker.
+ *
+ * @param keyRows the row of each key, in order, or null if each row has one
+ */
+public record KeyBatch(byte[] bytes, int[] offsets, int count, int rows, int @Nullable [] keyRows) {
+    public KeyBatch(byte[] bytes, int[] offsets, int count) {
+        this(bytes, offsets, count, count, null);
+    }
+
+    public int rowOf(int key) {
+        return keyRows == null ? key : keyRows[key];
+    }
+
+    /** The same keys, one for each of the other batch's and in its row. */
+    public KeyBatch inRowsOf(KeyBatch other) {
+        return new KeyBatch(bytes, offsets, count, other.rows, other.keyRows);
+    }
+
+    /** Gives each key, with its row numbered from {@code firstPosition} on. */
     public void forEach(int firstPosition, KeyVisitor visitor) {
         for (int i = 0; i < count; i++) {
-            visitor.visit(firstPosition + i, bytes, offsets[i], offsets[i + 1]);
+            visitor.visit(firstPosition + rowOf(i), bytes, offsets[i], offsets[i + 1]);
         }
     }
 }

@@ -1,48 +1,93 @@
 package io.tidemark.format.key;
 
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the keys of rows as they are written. */
 public final class KeyBatchBuilder {
-    private final List<Column> keyColumns;
-    private final int[] positions;
+    /** @param inRoot the position is that of the table's column around the field */
+    private record Part(
+            Column column,
+            int position,
+            boolean inRoot,
+            boolean inList,
+            @Nullable TextMapper functions) {
+        @Nullable
+        Object valueIn(@Nullable Object[] row) {
+            return inRoot ? FieldPaths.valueIn(row[position], column) : row[position];
+        }
+    }
+
+    private final Part[] parts;
+    private final @Nullable Object[] values;
     private final KeyBuffer keys;
+    private final @Nullable ElementKeys elements;
 
     /** Takes {@code keyColumns} from rows that hold {@code rowColumns}. */
     public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns) {
-        this(rowColumns, keyColumns, new KeyBuffer());
+        this(rowColumns, keyColumns, Map.of(), new KeyBuffer());
     }
 
-    public KeyBatchBuilder(List<Column> rowColumns, List<Column> keyColumns, KeyBuffer keys) {
+    /** @param functions by the column's place in the key */
+    public KeyBatchBuilder(
+            List<Column> rowColumns,
+            List<Column> keyColumns,
+            Map<Integer, List<TextFunction>> functions,
+            KeyBuffer keys) {
         this.keys = keys;
-        this.keyColumns = KeyEncoder.flat(keyColumns);
+        this.parts = new Part[KeyEncoder.flat(keyColumns).size()];
+        this.values = new Object[parts.length];
+        this.elements = keyColumns.stream().anyMatch(Column::inList) ? new ElementKeys(keyColumns, keys) : null;
         List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
-        this.positions = keyColumns.stream()
-                .mapToInt(column -> rowIds.indexOf(column.id()))
-                .toArray();
-        if (Arrays.stream(positions).anyMatch(position -> position < 0)) {
-            throw new IllegalArgumentException("The rows " + rowColumns + " lack one of " + keyColumns);
+        for (int i = 0; i < parts.length; i++) {
+            Column column = keyColumns.get(i);
+            boolean inRoot = !rowIds.contains(column.id());
+            int position = rowIds.indexOf(inRoot ? column.rootId() : column.id());
+            if (position < 0) {
+                throw new IllegalArgumentException("The rows " + rowColumns + " lack one of " + keyColumns);
+            }
+            List<TextFunction> applied = functions.get(i);
+            parts[i] = new Part(
+                    column, position, inRoot, column.inList(), applied == null ? null : new TextMapper(applied));
         }
     }
 
     public void add(@Nullable Object[] row) {
         keys.discardUnfinished();
-        for (int i = 0; i < positions.length; i++) {
-            Type type = keyColumns.get(i).type();
-            Object value = row[positions[i]];
-            // An index may hold an int column as a long, so that the column can be widened.
-            keys.put(
-                    type,
-                    type == Type.Primitive.LONG && value instanceof Integer narrow
-                            ? (Object) narrow.longValue()
-                            : value,
-                    i == positions.length - 1);
+        int count = 0;
+        for (int i = 0; i < parts.length; i++) {
+            values[i] = parts[i].valueIn(row);
+            count = parts[i].inList() && values[i] instanceof List<?> list ? list.size() : count;
         }
-        keys.endKey();
+        if (elements == null) {
+            put(ElementKeys.NO_ELEMENT);
+            keys.endKey();
+        } else {
+            elements.addRow(count, this::put);
+        }
+    }
+
+    private void put(int element) {
+        for (int i = 0; i < parts.length; i++) {
+            Type type = parts[i].column().type();
+            TextMapper functions = parts[i].functions();
+            Object value = values[i];
+            if (parts[i].inList() && value instanceof List<?> list) {
+                value = element == ElementKeys.NO_ELEMENT ? null : list.get(element);
+            }
+            if (functions != null && value != null) {
+                value = functions.apply(value);
+            }
+            // An index may hold an int column as a long, so that the column can be widened.
+            if (type == Type.Primitive.LONG && value instanceof Integer narrow) {
+                value = narrow.longValue();
+            }
+            keys.put(type, value, i == parts.length - 1);
+        }
     }
 
     public int count() {
@@ -55,10 +100,13 @@ public final class KeyBatchBuilder {
 
     /** The keys added since {@link #clear}, as a view that lasts until the next change. */
     public KeyBatch batch() {
-        return keys.batch();
+        return elements == null ? keys.batch() : elements.batch();
     }
 
     public void clear() {
         keys.clear();
+        if (elements != null) {
+            elements.clear();
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.parquet.read.FileMap;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.parquet.read.OpenFile;
@@ -11,8 +12,10 @@ import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.read.RowFetch;
 import io.tidemark.format.parquet.read.RowScan;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -40,14 +43,15 @@ public final class ParquetReader {
 
     /** {@link #readKeys} in two steps, for callers that read ahead. */
     public KeyScan keys(List<Column> columns) {
-        return entries(columns, List.of());
+        return entries(columns, Map.of(), List.of());
     }
 
-    /** The same, with each key followed by the values that a covering index carries. */
-    public KeyScan entries(List<Column> columns, List<Column> carried) {
+    /** The same, with functions applied to the columns at their places, and each key followed by the values that a covering index carries. */
+    public KeyScan entries(List<Column> columns, Map<Integer, List<TextFunction>> functions, List<Column> carried) {
         List<Column> all = KeyEncoder.flat(
                 Stream.concat(columns.stream(), carried.stream()).toList());
-        return new KeyScan(file, project(all), all, columns.size());
+        return new KeyScan(
+                file, project(all.stream().map(FieldPaths::asRead).toList()), all, columns.size(), functions);
     }
 
     /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */

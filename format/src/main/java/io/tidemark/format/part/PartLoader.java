@@ -130,7 +130,7 @@ public final class PartLoader {
                         List.of(
                                 unsorted
                                         ? UnsortedShard.ofKeys(bytes, slice, index.layout(), data.rows())
-                                        : ShardReader.describe(bytes, slice, index.layout(), data.rows())));
+                                        : ShardReader.describe(bytes, slice, index, data.rows())));
             } else if (data != null && unsorted) {
                 if (keys == null || !table.hashesRecordKey(index)) {
                     throw new DamagedObjectException(

@@ -4,7 +4,6 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HighWater;
 import io.tidemark.core.Lookahead;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
 import java.util.ArrayList;
@@ -52,10 +51,11 @@ public final class PartSeries {
                         Stream.of(table.schema().keyColumns()),
                         table.indexes().stream()
                                 .filter(index -> kind == PartKind.ROWS)
-                                .map(IndexSpec::entryColumns))
+                                .map(index -> Stream.concat(index.terms().fields().stream(), index.carried().stream())
+                                        .toList()))
                 .filter(columns -> !columns.isEmpty())
                 .forEach(columns -> keys.add(columns.stream()
-                        .mapToInt(column -> ids.indexOf(column.id()))
+                        .mapToInt(column -> ids.indexOf(column.rootId()))
                         .toArray()));
     }
 

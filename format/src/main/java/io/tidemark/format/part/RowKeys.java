@@ -7,6 +7,7 @@ import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Encodes some terms of a writer's rows as keys, a batch at a time. */
 final class RowKeys {
@@ -16,11 +17,15 @@ final class RowKeys {
 
     RowKeys(List<Column> input, IndexTerms terms, KeyBuffer buffer) {
         List<Integer> inputIds = input.stream().map(Column::id).toList();
-        this.positions = terms.sources().stream()
-                .mapToInt(column -> inputIds.indexOf(column.id()))
+        this.positions = terms.fields().stream()
+                .mapToInt(field -> inputIds.indexOf(field.rootId()))
                 .toArray();
         this.terms = terms;
-        this.keys = terms.keysOfRows(terms.sources(), buffer);
+        this.keys = terms.keysOfRows(
+                IntStream.range(0, positions.length)
+                        .mapToObj(i -> positions[i] < 0 ? terms.fields().get(i) : input.get(positions[i]))
+                        .toList(),
+                buffer);
     }
 
     /** The result lasts until the next call. */

@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -34,8 +35,11 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
     private static final int HEADER_BYTES = 20;
     private static final int SECTION_HEADER_BYTES = 12;
 
-    /** A writer that predates covering indexes takes one for a plain index, and its entries must not be used. */
+    /** A writer that predates covering indexes, or paths and functions, sees a plain index, and its entries must not be used. */
     static long sectionOf(IndexSpec index) {
+        if (!index.terms().plain() || !IndexTerms.of(index.carried()).plain()) {
+            return Long.MIN_VALUE + index.id();
+        }
         return index.covering() ? KEYS - index.id() : index.id();
     }
 

@@ -57,8 +57,8 @@ final class SidecarBuilder {
                 coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, MAX_KEY_BYTES));
             } else {
                 PartEntries entries = new PartEntries(index.layout());
-                otherIndexes.put(index.id(), entries);
-                addSection(index.id(), index.terms(), entries::add, entries::finish);
+                otherIndexes.put(Sidecar.sectionOf(index), entries);
+                addSection(Sidecar.sectionOf(index), index.terms(), entries::add, entries::finish);
             }
         }
     }

@@ -18,8 +18,8 @@ sealed interface EntrySorter permits HashSorter, KeySorter {
     /** Makes room in an empty sorter for this many rows like the given ones, which spares the copying of growth. */
     void reserve(int count, KeyBatch like);
 
-    /** Ordinals follow on from those of the rows before. */
-    void add(KeyBatch rows, int from, int to, int firstOrdinal);
+    /** Takes some of a batch's keys, which follow on from those before. The ordinal is that of the batch's first row. */
+    void add(KeyBatch rows, int from, int to, int batchOrdinal);
 
     void add(Block block, int from, int to);
 

@@ -75,9 +75,11 @@ public final class GapWriter {
     }
 
     private void add(KeyBatch keys) {
-        for (int row = 0; row < keys.count(); row++, ordinal++) {
-            int start = keys.offsets()[row];
-            int end = keys.offsets()[row + 1];
+        long first = ordinal;
+        for (int key = 0; key < keys.count(); key++) {
+            ordinal = first + keys.rowOf(key);
+            int start = keys.offsets()[key];
+            int end = keys.offsets()[key + 1];
             Cut entry = index.layout() == Layout.HASH
                     ? nearAGap(KeyHash.of(keys.bytes(), start, end))
                     : nearAGap(keys.bytes(), start, end);
@@ -86,6 +88,7 @@ public final class GapWriter {
                 bufferedBytes += OVERHEAD_BYTES_PER_ENTRY + entry.key().length;
             }
         }
+        ordinal = first + keys.rows();
     }
 
     /** Nearly all rows are far from every gap, and make no object. */

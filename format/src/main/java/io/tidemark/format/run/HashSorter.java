@@ -24,9 +24,7 @@ final class HashSorter implements EntrySorter {
     private int[] sizes = {0};
     private int size;
     private long[] hashes = {};
-
-    // The ordinal of row i is firstRowOrdinal + i.
-    private int firstRowOrdinal;
+    private final RowOrdinals ofRows = new RowOrdinals();
 
     HashSorter(Strides strides) {
         this.sort = new RecordSort(strides);
@@ -35,12 +33,13 @@ final class HashSorter implements EntrySorter {
 
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {
-        return (long) WORST_BYTES_PER_ENTRY * (to - from);
+        return (long) WORST_BYTES_PER_ENTRY * (to - from) + RowOrdinals.memoryFor(rows, to - from);
     }
 
     @Override
     public long heldBytes() {
         return window.heldBytes()
+                + ofRows.heldBytes()
                 + Arrays.stream(partitions)
                         .mapToLong(records -> (long) Long.BYTES * records.length)
                         .sum();
@@ -70,8 +69,8 @@ final class HashSorter implements EntrySorter {
     }
 
     @Override
-    public void add(KeyBatch rows, int from, int to, int firstOrdinal) {
-        firstRowOrdinal = firstOrdinal - size;
+    public void add(KeyBatch rows, int from, int to, int batchOrdinal) {
+        ofRows.add(size, rows, from, to, batchOrdinal);
         if (hashes.length < Math.min(BATCH, to - from)) {
             hashes = new long[Math.min(BATCH, to - from)];
         }
@@ -154,6 +153,7 @@ final class HashSorter implements EntrySorter {
 
     private void drain(int partition, HashEncoder encoder) {
         long[] records = partitions[partition];
+        int firstRowOrdinal = ofRows.first();
         long topBits = (long) partition << (KeyHash.BITS - partitionBits);
         int indexBits = indexBits();
         long indexMask = (1L << indexBits) - 1;
@@ -167,6 +167,7 @@ final class HashSorter implements EntrySorter {
                 hashesOut[at + i] = topBits | record >>> indexBits;
                 ordinalsOut[at + i] = firstRowOrdinal + (record & indexMask);
             }
+            ofRows.correct(ordinalsOut, at, at + count);
             encoder.filled(count);
             from += count;
         }

@@ -1,13 +1,16 @@
 package io.tidemark.format.run;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.Since;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,24 +18,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * What it takes to write an index's entries. The id is the plan's instant, so it is never reused.
  *
- * @param columns the stored form of the {@link #terms}
+ * @param columns the fields of the {@link #terms}
  * @param included null unless it is a covering index, which is always sorted
+ * @param functions of the terms, or null if none has any
  */
 public record IndexSpec(
         long id,
         Layout layout,
         List<Column> columns,
-        @Since(1) @Nullable Included included) {
+        @Since(1) @Nullable Included included,
+
+        @Since(4) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Map<Integer, List<TextFunction>> functions) {
+    public IndexSpec(long id, Layout layout, List<Column> columns, @Nullable Included included) {
+        this(id, layout, columns, included, null);
+    }
+
     public IndexSpec(long id, Layout layout, List<Column> columns) {
         this(id, layout, columns, null);
     }
 
     public IndexSpec(long id, Layout layout, IndexTerms terms, @Nullable Included included) {
-        this(id, layout, terms.sources(), included);
+        this(id, layout, terms.fields(), included, terms.functions().isEmpty() ? null : terms.functions());
     }
 
     public IndexTerms terms() {
-        return IndexTerms.of(columns);
+        return new IndexTerms(columns, functions == null ? Map.of() : functions);
     }
 
     /** Whether this index's keys are byte for byte those that commits carry. */

@@ -16,8 +16,8 @@ final class KeySorter implements EntrySorter {
     private int[] keyOffsets = {0};
     private int keys;
 
-    // Rows: key i has the one ordinal firstRowOrdinal + i.
-    private int firstRowOrdinal;
+    // Rows: each key has one ordinal.
+    private final RowOrdinals ofRows = new RowOrdinals();
 
     // Blocks: key i has ordinals[firstEntries[i], firstEntries[i + 1]).
     private int[] firstEntries = {0};
@@ -30,12 +30,17 @@ final class KeySorter implements EntrySorter {
 
     @Override
     public long memoryFor(KeyBatch rows, int from, int to) {
-        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * (to - from) + rows.offsets()[to] - rows.offsets()[from];
+        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * (to - from)
+                + rows.offsets()[to]
+                - rows.offsets()[from]
+                + RowOrdinals.memoryFor(rows, to - from);
     }
 
     @Override
     public long heldBytes() {
-        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * keyOffsets.length + keyBytes.length;
+        return (long) (KeySort.BYTES_PER_KEY + Integer.BYTES) * keyOffsets.length
+                + keyBytes.length
+                + ofRows.heldBytes();
     }
 
     @Override
@@ -47,8 +52,8 @@ final class KeySorter implements EntrySorter {
     }
 
     @Override
-    public void add(KeyBatch rows, int from, int to, int firstOrdinal) {
-        firstRowOrdinal = firstOrdinal - keys;
+    public void add(KeyBatch rows, int from, int to, int batchOrdinal) {
+        ofRows.add(keys, rows, from, to, batchOrdinal);
         addKeys(rows.bytes(), rows.offsets(), from, to);
     }
 
@@ -121,6 +126,7 @@ final class KeySorter implements EntrySorter {
             } else {
                 fetchKeys(groups, rowOrdinals, groupStarts, keyStarts, keyEnds);
             }
+            ofRows.correct(rowOrdinals, 0, groupStarts[groups]);
             encode(groups, source, keyStarts, keyEnds, rowOrdinals, groupStarts, encoder);
         }
     }
@@ -151,6 +157,7 @@ final class KeySorter implements EntrySorter {
     /** Returns how many keys a batch has. */
     private int findGroups(int first, long[] rowOrdinals, int[] groupStarts) {
         int count = Math.min(BATCH, keys - first);
+        int firstRowOrdinal = ofRows.first();
         rowOrdinals[0] = (long) firstRowOrdinal + sort.index(first);
         int groups = 1;
         for (int i = 1; i < count; i++) {
@@ -165,7 +172,7 @@ final class KeySorter implements EntrySorter {
     /** Brings the keys into the cache, padding included, in loops with no branch, so that their misses overlap. */
     private void fetchKeys(int groups, long[] rowOrdinals, int[] groupStarts, int[] keyStarts, int[] keyEnds) {
         for (int group = 0; group < groups; group++) {
-            int key = (int) rowOrdinals[groupStarts[group]] - firstRowOrdinal;
+            int key = (int) rowOrdinals[groupStarts[group]] - ofRows.first();
             keyStarts[group] = keyOffsets[key];
             keyEnds[group] = keyOffsets[key + 1];
         }

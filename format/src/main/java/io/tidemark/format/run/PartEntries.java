@@ -44,7 +44,7 @@ public final class PartEntries {
     private boolean keep(KeyBatch keys) {
         int[] offsets = keys.offsets();
         int bytes = offsets[keys.count()] - offsets[0];
-        if (keys.count() > lengths.length - count || bytes > MOST_KEY_BYTES - keyByteCount) {
+        if (keys.keyRows() != null || keys.count() > lengths.length - count || bytes > MOST_KEY_BYTES - keyByteCount) {
             return false;
         }
         for (int i = 0; i < keys.count(); i++) {

@@ -30,11 +30,14 @@ final class PieceWriter {
             int from = next;
             if (bufferedBytes == 0) {
                 long batchBytes = sorter.memoryFor(keys, 0, keys.count());
-                long likelyBytes = (batchBytes / keys.count() + 1) * roundedUp(totalRows - rows);
+                long likelyKeys = Math.min(
+                        Integer.MAX_VALUE,
+                        Math.max(1, roundedUp(totalRows - rows - keys.rowOf(from)) * keys.count() / keys.rows()));
+                long likelyBytes = (batchBytes / keys.count() + 1) * likelyKeys;
                 askFor(likelyBytes);
                 reservedForAll = sortBytes >= likelyBytes;
                 long likelyToFit = sortBytes * keys.count() / batchBytes;
-                sorter.reserve((int) Math.min(roundedUp(totalRows - rows), likelyToFit), keys);
+                sorter.reserve((int) Math.min(likelyKeys, likelyToFit), keys);
             }
             next = Search.first(
                     from, keys.count(), row -> bufferedBytes + sorter.memoryFor(keys, from, row + 1) > sortBytes);
@@ -53,8 +56,8 @@ final class PieceWriter {
             next = Math.max(next, from + 1);
             sorter.add(keys, from, next, rows);
             bufferedBytes += sorter.memoryFor(keys, from, next);
-            rows += next - from;
         }
+        rows += keys.rows();
     }
 
     private void askFor(long bytes) {

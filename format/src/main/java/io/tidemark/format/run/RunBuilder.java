@@ -26,7 +26,7 @@ public final class RunBuilder {
 
     public void add(KeyBatch keys) {
         unfinished().sorter.add(keys, 0, keys.count(), rows);
-        rows = Math.addExact(rows, keys.count());
+        rows = Math.addExact(rows, keys.rows());
     }
 
     /** In the hash layout, in place of {@link #add}: takes the {@link io.tidemark.format.key.KeyHash}es of all rows. */

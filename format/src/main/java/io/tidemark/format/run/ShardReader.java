@@ -29,11 +29,13 @@ public final class ShardReader {
         return ShardRecords.of(ofBytes(bytes, slice).directory, slice.location(), slice.offset());
     }
 
-    /** As {@link #describe(byte[], Slice)}, and checks that it can stand for a file of that many rows in that layout. */
-    public static Shard describe(byte[] bytes, Slice slice, Layout layout, int rows) {
+    /** As {@link #describe(byte[], Slice)}, and checks that it can stand for a file of that many rows in that index. */
+    public static Shard describe(byte[] bytes, Slice slice, IndexSpec index, int rows) {
+        Layout layout = index.layout();
         Directory directory = ofBytes(bytes, slice).directory;
         Shard shard = ShardRecords.of(directory, slice.location(), slice.offset());
-        if (directory.layout() != layout || shard.entries() != rows) {
+        if (directory.layout() != layout
+                || (shard.entries() != rows && !index.terms().ofElements())) {
             throw new DamagedObjectException(
                     slice.location(),
                     "it has " + shard.entries() + " " + directory.layout() + " entries, not " + rows + " " + layout);

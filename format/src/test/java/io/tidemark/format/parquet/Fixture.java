@@ -7,10 +7,15 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.schema.Type;
 import io.tidemark.store.MemoryStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -117,6 +122,71 @@ final class Fixture {
                 assertThat(keys(reader, key)).as("keys of %s", key).isEqualTo(hex(builder.batch()));
             }
         }
+        Schema schema = new Schema(columns, List.of());
+        List<Column> fields = IntStream.rangeClosed(1, schema.lastColumnId())
+                .mapToObj(id -> FieldPaths.withId(schema, id))
+                .flatMap(Optional::stream)
+                .filter(field -> field.path() != null && !field.type().nested())
+                .toList();
+        for (Column field : fields) {
+            assertField(reader, columns, expected, field, flat, random);
+        }
+    }
+
+    /** Reading a nested field by itself, as values or as keys, must give what the whole rows hold. */
+    static void assertField(
+            ParquetReader reader,
+            List<Column> columns,
+            List<Object[]> rows,
+            Column field,
+            List<Column> beside,
+            Random random) {
+        int root = columns.stream().map(Column::id).toList().indexOf(field.rootId());
+        List<Object[]> values = rows.stream()
+                .map(row -> new Object[] {FieldPaths.valueIn(row[root], field)})
+                .toList();
+        int from = random.nextInt(rows.size() + 1);
+        int to = random.nextInt(from, rows.size() + 1);
+        List<Column> read = List.of(FieldPaths.asRead(field));
+        assertRows(scan(reader, read), values);
+        assertRows(reader.fetch(read, IntStream.range(from, to).toArray()), values.subList(from, to));
+        Column other = beside.isEmpty() ? field : beside.get(0);
+        for (IndexTerms terms : List.of(
+                IndexTerms.of(List.of(field)),
+                IndexTerms.of(List.of(other, field)),
+                new IndexTerms(
+                        List.of(field, other),
+                        field.type() == Type.Primitive.STRING
+                                ? Map.of(0, List.of(TextFunction.values()))
+                                : Map.of()))) {
+            assertEntries(reader, terms, columns, rows, 0, rows.size());
+            if (from < to) {
+                assertEntries(reader, terms, columns, rows, from, to);
+            }
+        }
+    }
+
+    private static void assertEntries(
+            ParquetReader reader, IndexTerms terms, List<Column> columns, List<Object[]> rows, int from, int to) {
+        KeyBatchBuilder builder = terms.keysOfRows(columns, new KeyBuffer());
+        rows.subList(from, to).forEach(builder::add);
+        List<String> entries = new ArrayList<>();
+        int[] position = {from};
+        terms.scan(reader, List.of()).run(from, to, batch -> {
+            entries.addAll(entriesOf(batch, position[0]));
+            position[0] += batch.rows();
+        });
+        assertThat(entries).as("entries of %s", terms).isEqualTo(entriesOf(builder.batch(), from));
+        assertThat(position[0]).isEqualTo(to);
+    }
+
+    private static List<String> entriesOf(KeyBatch batch, int firstPosition) {
+        List<String> entries = new ArrayList<>();
+        batch.forEach(
+                firstPosition,
+                (position, bytes, start, end) ->
+                        entries.add(position + " " + HexFormat.of().formatHex(bytes, start, end)));
+        return entries;
     }
 
     static List<Object[]> scan(ParquetReader reader, List<Column> columns) {

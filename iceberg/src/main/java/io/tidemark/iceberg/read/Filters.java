@@ -5,6 +5,7 @@ import io.tidemark.engine.plan.ColumnFilter;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
@@ -48,10 +49,9 @@ final class Filters {
                 || !(predicate.term() instanceof BoundReference<?> reference)) {
             return Optional.empty();
         }
-        return view.schema().columns().stream()
-                .filter(column -> column.id() == reference.fieldId()
-                        && unambiguous(reference.type().typeId(), unbound))
-                .findFirst()
+        return FieldPaths.withId(view.schema(), reference.fieldId())
+                .filter(column ->
+                        !column.inList() && unambiguous(reference.type().typeId(), unbound))
                 .flatMap(column -> Optional.ofNullable(of(column, predicate)));
     }
 

@@ -229,10 +229,12 @@ final class IndexedSnapshot {
     private static Schema indexedAs(org.apache.iceberg.Schema names, TableState state) {
         List<Column> columns = state.indexes().values().stream()
                 .filter(Index::ready)
-                .flatMap(index -> index.spec().terms().leadingColumns().stream())
+                .flatMap(index -> index.spec().terms().fields().stream())
+                .filter(field -> !field.inList())
                 .distinct()
-                .flatMap(indexed -> Stream.ofNullable(names.asStruct().field(indexed.id()))
-                        .map(field -> NestedField.optional(field.fieldId(), field.name(), field.type()))
+                .flatMap(indexed -> Stream.ofNullable(names.findField(indexed.id()))
+                        .map(field -> NestedField.optional(
+                                field.fieldId(), names.findColumnName(field.fieldId()), field.type()))
                         .map(field -> Following.indexed(IcebergSchemas.columnsOf(new org.apache.iceberg.Schema(field))
                                 .getFirst()))
                         .filter(column -> column.type().equals(indexed.type())))

@@ -3,15 +3,14 @@ package io.tidemark.node.api;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Claims heap for reads. The figures are estimates from how far the engine reads ahead. */
 final class ReadMemory {
@@ -65,10 +64,12 @@ final class ReadMemory {
 
     private static long parquetBytes(TableState table, ReadOptions options) {
         FileSet.Totals stored = table.files().stored();
-        Set<String> named = options.columns() == null ? null : new HashSet<>(options.columns());
-        List<Column> columns = table.schema().columns().stream()
-                .filter(column -> named == null || named.contains(column.name()))
-                .toList();
+        List<String> named = options.columns();
+        List<Column> columns = named == null
+                ? table.schema().columns()
+                : named.stream()
+                        .flatMap(name -> FieldPaths.named(table.schema(), name).stream())
+                        .toList();
         return Math.min(ROW_GROUP_BYTES, 2 * stored.bytes())
                 + ParquetWriter.pageBytes(columns, Math.min(stored.rows(), options.limit()));
     }

@@ -1,11 +1,13 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Since;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;
@@ -15,6 +17,7 @@ import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +58,9 @@ public record IndexPlanned(
     public Verdict decide(TableState state) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        IndexTerms.parse(state.schema(), columns, "index");
+        FeatureLevel.checkAllows(state.header().level(), IndexTerms.parse(state.schema(), columns));
         if (include != null) {
-            IndexTerms.parse(state.schema(), include, "include");
+            FeatureLevel.checkAllows(state.header().level(), IndexTerms.parseIncluded(state.schema(), include));
         }
         Index existing = state.findIndex(name).orElse(null);
         if (existing == null) {
@@ -73,10 +76,22 @@ public record IndexPlanned(
     @Override
     public void apply(Draft draft) {
         Schema schema = draft.header.schema();
-        IndexTerms indexed = held(draft, columns);
-        Included included = include == null
+        apply(
+                draft,
+                IndexTerms.parse(schema, columns),
+                include == null
+                        ? List.of()
+                        : IndexTerms.parseIncluded(schema, include).fields());
+    }
+
+    /** With the terms and included columns that its texts stand for. */
+    void apply(Draft draft, IndexTerms terms, List<Column> asked) {
+        Schema schema = draft.header.schema();
+        UnaryOperator<Column> held = draft.following == null ? UnaryOperator.identity() : Following::indexed;
+        IndexTerms indexed = terms.withFields(held);
+        Included included = asked.isEmpty()
                 ? null
-                : Included.of(indexed.values(), held(draft, include).sources(), schema.keyColumns());
+                : Included.of(indexed.readableValues(), asked.stream().map(held).toList(), schema.keyColumns());
 
         Layout chosen = included != null
                 ? Layout.SORTED
@@ -90,10 +105,5 @@ public record IndexPlanned(
                 draft.files.stored().rows());
         draft.indexes = draft.indexes.plus(draft.instant, Index.planned(plan, maxRowsPerSecond));
         draft.note(Event.Kind.PLAN, name, draft.files.stored().files(), plan.rows());
-    }
-
-    private static IndexTerms held(Draft draft, List<String> texts) {
-        IndexTerms terms = IndexTerms.parse(draft.header.schema(), texts, "index");
-        return draft.following == null ? terms : terms.withSources(Following::indexed);
     }
 }

@@ -2,7 +2,9 @@ package io.tidemark.timeline.change;
 
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.Event;
@@ -30,10 +32,16 @@ public record SchemaFollowed(Schema schema) implements Change {
 
     private void adapt(Draft draft, Index index) {
         IndexSpec old = index.spec();
-        for (Column column : old.terms().sources()) {
-            if (now(column).isEmpty()) {
+        for (int term = 0; term < old.terms().size(); term++) {
+            Column column = old.terms().fields().get(term);
+            boolean needsText = old.terms().functions().containsKey(term);
+            if (now(column)
+                    .filter(now -> !needsText || now.type() == Type.Primitive.STRING)
+                    .isEmpty()) {
+                String change = now(column).isEmpty() ? "dropped" : "changed the type of";
                 draft.skipTo(draft.instant + 1);
-                new IndexFailed(index.id(), "The source has dropped the column '" + column.name() + "'").apply(draft);
+                new IndexFailed(index.id(), "The source has " + change + " the column '" + column.name() + "'")
+                        .apply(draft);
                 return;
             }
         }
@@ -41,7 +49,7 @@ public record SchemaFollowed(Schema schema) implements Change {
         Included included =
                 old.included() instanceof Included some ? new Included(some.asked(), now(some.carried())) : null;
         IndexSpec adapted =
-                new IndexSpec(old.id(), old.layout(), old.terms().withSources(this::nowOrAsBefore), included);
+                new IndexSpec(old.id(), old.layout(), old.terms().withFields(this::nowOrAsBefore), included);
         if (typesOf(adapted).equals(typesOf(old))) {
             draft.updateIndex(index.id(), renamed -> renamed.withSpec(adapted));
         } else {
@@ -54,24 +62,20 @@ public record SchemaFollowed(Schema schema) implements Change {
         draft.indexes = draft.indexes.minus(old.id());
         draft.skipTo(draft.instant + 1);
         IndexSpec spec = old.spec();
-        List<String> include = spec.included() instanceof Included some ? namesNow(some.askedColumns()) : null;
-        new IndexPlanned(
-                        old.plan().requestId(),
-                        old.name(),
-                        spec.terms().withSources(this::nowOrAsBefore).texts(),
-                        spec.layout(),
-                        old.maxRowsPerSecond(),
-                        include)
-                .apply(draft);
+        IndexTerms terms = spec.terms().withFields(this::nowOrAsBefore);
+        List<Column> asked = spec.included() instanceof Included some ? stillThere(some.askedColumns()) : List.of();
+        new IndexPlanned(old.plan().requestId(), old.name(), terms.texts(), spec.layout(), old.maxRowsPerSecond())
+                .apply(draft, terms, asked);
         draft.updateIndex(
                 draft.instant,
                 planned -> planned.with(new Index.LockTimes(old.lockTimes().planMillis(), null)));
     }
 
+    /** An id that has moved into or out of another column is not the same field. */
     private Optional<Column> now(Column old) {
-        return schema.columns().stream()
-                .filter(column -> column.id() == old.id() && !column.type().nested())
-                .findFirst()
+        return FieldPaths.withId(schema, old.id())
+                .filter(column ->
+                        !column.type().nested() && FieldPaths.idsTo(column).equals(FieldPaths.idsTo(old)))
                 .map(Following::indexed);
     }
 
@@ -83,11 +87,8 @@ public record SchemaFollowed(Schema schema) implements Change {
         return now(old).orElse(old);
     }
 
-    private List<String> namesNow(List<Column> old) {
-        return old.stream()
-                .flatMap(column -> now(column).stream())
-                .map(Column::name)
-                .toList();
+    private List<Column> stillThere(List<Column> old) {
+        return old.stream().flatMap(column -> now(column).stream()).toList();
     }
 
     private static List<Type> typesOf(IndexSpec index) {

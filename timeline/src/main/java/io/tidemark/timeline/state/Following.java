@@ -159,7 +159,7 @@ public record Following(
         Type widest = column.type() instanceof Type.Decimal decimal
                 ? new Type.Decimal(WIDEST_PRECISION, decimal.scale())
                 : column.type() == Type.Primitive.INT ? Type.Primitive.LONG : column.type();
-        return new Column(column.id(), column.name(), widest, false);
+        return column.asOptional(widest);
     }
 
     /** Throws {@code refused} if the table is a followed one. */

@@ -84,9 +84,9 @@ public record Index(
         return backfill.finished() ? rowsTotal() : backfill.rowsSorted();
     }
 
-    /** The sorted rows that are also merged into their final shards. */
+    /** The sorted rows that are also merged into their final shards. Each element of a list counts as one, up to that number. */
     public long rowsMerged() {
-        return backfill.finished() ? rowsTotal() : backfill.rowsMerged();
+        return backfill.finished() ? rowsTotal() : Math.min(backfill.rowsMerged(), backfill.rowsSorted());
     }
 
     public Index with(Coverage changed) {

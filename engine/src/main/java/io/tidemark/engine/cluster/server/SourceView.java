@@ -160,7 +160,7 @@ public final class SourceView {
             boolean used = columns == null
                     || columns.stream()
                             .anyMatch(name -> name.equals(column.name()) || name.startsWith(column.name() + "."))
-                    || searched.stream().anyMatch(source -> source.id() == column.id());
+                    || searched.stream().anyMatch(source -> source.rootId() == column.id());
             if (used
                     && following.reuseOf(column) instanceof Following.Reuse reuse
                     && snapshot <= reuse.lastSnapshot()

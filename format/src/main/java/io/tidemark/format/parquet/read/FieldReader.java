@@ -43,6 +43,34 @@ sealed interface FieldReader {
         }
     }
 
+    /**
+     * A field by itself that lies in lists, or that the file does not store though it has the struct around it.
+     *
+     * @param field flat, or a constant, for which the cursor is that of a column beside it
+     * @param parentDefinition the level from which the struct around the field is not null
+     * @param elementDefinition the level from which an entry is an element of the innermost list
+     * @param repetition that list's level, or 0 if there is none
+     */
+    record Inner(int cursor, FieldReader field, int parentDefinition, int elementDefinition, int repetition)
+            implements FieldReader {
+        @Override
+        public @Nullable Object read(Cursor[] cursors) {
+            Cursor entries = cursors[cursor];
+            List<@Nullable Object> values = new ArrayList<>();
+            do {
+                int definition = entries.definition();
+                Object value = field.read(cursors);
+                if (field instanceof Constant) {
+                    entries.skipThrough(repetition);
+                }
+                if (definition >= elementDefinition) {
+                    values.add(definition >= parentDefinition ? value : null);
+                }
+            } while (repetition > 0 && entries.repetition() > 0);
+            return repetition > 0 ? values : values.get(0);
+        }
+    }
+
     /** A list, map or struct, whose stored columns are {@code [firstCursor, endCursor)}. */
     record Nested(Column column, FileField field, List<FieldReader> children, int firstCursor, int endCursor)
             implements FieldReader {

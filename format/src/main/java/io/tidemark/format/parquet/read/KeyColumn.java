@@ -1,22 +1,38 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.format.key.ElementKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.key.TextMapper;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
-import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one flat column's part of each key straight from its pages. */
+/** Encodes one term's part of each key straight from its pages. */
 final class KeyColumn {
-    private final FieldReader reader;
+    private static final int MOST_ENTRIES = 1 << 14;
+    private static final int MOST_PENDING_BYTES = 1 << 20;
+
+    private final FieldReader.@Nullable Flat flat;
+    private final FieldReader.@Nullable Inner inner;
+    private final @Nullable TextMapper functions;
+    private final boolean inList;
     private final boolean last;
     private final KeyBuffer keys;
     /** The encoded dictionary, or the one key of a constant. */
     private final KeyBuffer known;
+
+    private final KeyBuffer unmapped = new KeyBuffer();
+    /** In a list, the first key of each row that was encoded last, and then their count. */
+    private int[] rowStarts = {};
 
     private int longestKnown;
     private @Nullable PlainValues knownDictionary;
@@ -25,101 +41,237 @@ final class KeyColumn {
     private int value;
     private int count;
 
-    KeyColumn(Type type, FieldReader reader, boolean last, Supplier<KeyBuffer> buffers) {
+    KeyColumn(
+            Column column,
+            List<TextFunction> functions,
+            FieldReader reader,
+            boolean last,
+            Supplier<KeyBuffer> buffers) {
         this.keys = buffers.get();
         this.known = buffers.get();
-        this.reader = reader;
+        this.functions = functions.isEmpty() ? null : new TextMapper(functions);
+        this.inList = column.inList();
         this.last = last;
-        if (reader instanceof FieldReader.Constant constant) {
-            known.put(type, constant.value(), last);
+        this.inner = reader instanceof FieldReader.Inner levels ? levels : null;
+        FieldReader field = inner == null ? reader : inner.field();
+        this.flat = field instanceof FieldReader.Flat stored ? stored : null;
+        if (field instanceof FieldReader.Constant constant && (inner != null || !inList)) {
+            Object same = constant.value();
+            known.put(column.type(), this.functions == null || same == null ? same : this.functions.apply(same), last);
             known.endKey();
             longestKnown = known.sizeInBytes();
         }
     }
 
     void start(GroupScan.OpenGroup group, int row) {
-        if (reader instanceof FieldReader.Flat flat) {
+        if (inner != null) {
+            pages = group.columns().get(inner.cursor());
+            walkTo(pages, row);
+        } else if (flat != null) {
             pages = group.columns().get(flat.cursor());
-            nextPage(pages, flat, row);
+            nextPage(pages, row);
             entry = row - (pages.rowsSeen() - count);
-            value = pages.page().valuesAmong(0, entry);
         }
+        value = pages == null ? 0 : pages.page().valuesAmong(0, entry);
     }
 
-    /** How many rows can be encoded next: at least one, all from one page, and not far over the budget. */
+    /** How many rows can be encoded next: at least one, all begun in one page, and not far over the budget. */
     int available(int budgetBytes) {
-        if (pages != null && entry == count) {
-            nextPage(pages, (FieldReader.Flat) reader, 0);
+        int multiplied = 1 + budgetBytes / (longestKnown + 1);
+        if (pages == null) {
+            return multiplied;
         }
-        int rows = pages == null ? Integer.MAX_VALUE : count - entry;
+        if (entry == count) {
+            nextPage(pages, 0);
+        }
         // Plain values are no larger than their page, but a dictionary multiplies its entries.
-        boolean multiplies = pages == null || pages.page().usesDictionary();
-        return multiplies ? Math.min(rows, 1 + budgetBytes / (longestKnown + 1)) : rows;
+        int entries =
+                flat == null || pages.page().usesDictionary() ? Math.min(count - entry, multiplied) : count - entry;
+        if (inner == null) {
+            return entries;
+        }
+        int rows = 1;
+        for (int i = 1; i < Math.min(entries, MOST_ENTRIES); i++) {
+            rows += pages.page().repetition(entry + i) == 0 ? 1 : 0;
+        }
+        return rows;
     }
 
+    /** A key for each row, or in a list for each element. */
     KeyBuffer encode(int rows) {
         keys.clear();
+        if ((inList || inner != null) && rowStarts.length <= rows) {
+            rowStarts = new int[2 * rows];
+        }
         if (pages == null) {
             KeyBatch constant = known.batch();
-            for (int i = 0; i < rows; i++) {
+            for (int i = 0; i < rows && !inList; i++) {
                 keys.putEncoded(constant, 0);
                 keys.endKey();
             }
-            return keys;
+        } else if (inner != null) {
+            encodeByLevels(pages, inner, rows);
+        } else {
+            encodeFlat(pages, rows);
         }
-        FieldReader.Flat flat = (FieldReader.Flat) reader;
-        int firstValue = value;
-        try {
-            encode(pages.page(), flat.conversion(), entry + rows);
-        } catch (RuntimeException e) {
-            throw Cursor.unfit(pages, e);
-        }
-        if (flat.required() && value - firstValue < rows) {
-            throw pages.damaged(Projection.NULL_IN_REQUIRED, null);
-        }
-        entry += rows;
         return keys;
     }
 
+    boolean inList() {
+        return inList;
+    }
+
+    int elementsIn(int row) {
+        return rowStarts[row + 1] - rowStarts[row];
+    }
+
+    void requireElementsOf(KeyColumn other, int rows) {
+        if (inList && !Arrays.equals(rowStarts, 0, rows + 1, other.rowStarts, 0, rows + 1)) {
+            throw Objects.requireNonNull(pages)
+                    .damaged("its lists differ in length from those of the field beside it", null);
+        }
+    }
+
+    /** Puts its part of one element's key, from what it has encoded last. */
+    void put(KeyBatch encoded, int row, int element, KeyBuffer target) {
+        if (inList && element == ElementKeys.NO_ELEMENT) {
+            target.putNull(last);
+        } else {
+            target.putEncoded(encoded, inList ? rowStarts[row] + element : row);
+        }
+    }
+
     /** Takes the values between two nulls in one go. */
-    private void encode(Page page, Conversion conversion, int end) {
-        for (int from = entry; from < end; ) {
-            int to = page.nextNull(from, end);
-            if (page.usesDictionary()) {
-                keys.putAll(known, page.ids(), value, value + to - from);
-            } else {
-                conversion.keys(page.values(), value, value + to - from, keys, last);
-            }
-            value += to - from;
-            for (from = to; from < end && !page.hasValue(from); from++) {
+    private void encodeFlat(PageStream stream, int rows) {
+        Page page = stream.page();
+        int firstValue = value;
+        for (int end = entry + rows; entry < end; ) {
+            int to = page.nextNull(entry, end);
+            putValues(stream, to - entry);
+            for (entry = to; entry < end && !page.hasValue(entry); entry++) {
                 keys.putNull(last);
                 keys.endKey();
             }
         }
+        if (flat != null && flat.required() && value - firstValue < rows) {
+            throw stream.damaged(Projection.NULL_IN_REQUIRED, null);
+        }
+    }
+
+    /** A row may go on in the next page, so it ends only where another begins or the chunk ends. */
+    private void encodeByLevels(PageStream stream, FieldReader.Inner levels, int rows) {
+        int begun = 0;
+        do {
+            begun = encodeInPage(stream, levels, begun, rows);
+        } while (entry == count && enter(stream, stream.next()));
+        if (begun < rows) {
+            throw stream.damaged("it has fewer rows than its footer says", null);
+        }
+        rowStarts[rows] = keys.count();
+    }
+
+    /** Returns how many rows have begun by the end. */
+    private int encodeInPage(PageStream stream, FieldReader.Inner levels, int begunBefore, int rows) {
+        Page page = stream.page();
+        int mostPending = 1 + MOST_PENDING_BYTES / (longestKnown + 1);
+        int begun = begunBefore;
+        int pending = 0;
+        for (; entry < count && (begun < rows || page.repetition(entry) > 0); entry++) {
+            if (page.repetition(entry) == 0) {
+                rowStarts[begun++] = keys.count() + pending;
+            }
+            boolean stored = flat != null && page.hasValue(entry);
+            boolean unstored = !stored
+                    && page.repetition(entry) <= levels.repetition()
+                    && page.definition(entry) >= levels.elementDefinition();
+            pending += stored ? 1 : 0;
+            if (unstored || pending == mostPending) {
+                putPending(stream, pending, begun);
+                pending = 0;
+            }
+            if (unstored) {
+                putUnstored(page.definition(entry) >= levels.parentDefinition());
+            }
+        }
+        putPending(stream, pending, begun);
+        return begun;
+    }
+
+    private void putPending(PageStream stream, int values, int rowsBegun) {
+        putValues(stream, values);
+        ElementKeys.checkRow(keys, rowsBegun == 0 ? 0 : rowStarts[rowsBegun - 1]);
+    }
+
+    private void putUnstored(boolean hasParent) {
+        if (flat == null && hasParent) {
+            keys.putEncoded(known.batch(), 0);
+        } else {
+            keys.putNull(last);
+        }
+        keys.endKey();
+    }
+
+    private void putValues(PageStream stream, int values) {
+        if (values == 0) {
+            return;
+        }
+        if (stream.page().usesDictionary()) {
+            keys.putAll(known, stream.page().ids(), value, value + values);
+        } else {
+            convert(stream, value, value + values, keys);
+        }
+        value += values;
+    }
+
+    private void convert(PageStream stream, int from, int to, KeyBuffer target) {
+        Conversion conversion = Objects.requireNonNull(flat).conversion();
+        try {
+            if (functions == null) {
+                conversion.keys(stream.page().values(), from, to, target, last);
+            } else {
+                unmapped.clear();
+                conversion.keys(stream.page().values(), from, to, unmapped, true);
+                functions.putAll(unmapped.batch(), target, last);
+            }
+        } catch (RuntimeException e) {
+            throw Cursor.unfit(stream, e);
+        }
+    }
+
+    /** The header of a list's page does not count its rows. */
+    private void walkTo(PageStream stream, int row) {
+        int begun;
+        do {
+            begun = stream.rowsSeen();
+            nextPage(stream, 0);
+        } while (stream.rowsSeen() <= row);
+        for (; begun < row || stream.page().repetition(entry) > 0; entry++) {
+            begun += stream.page().repetition(entry) == 0 ? 1 : 0;
+        }
+    }
+
+    private void nextPage(PageStream stream, int fromRow) {
+        if (!enter(stream, stream.nextFrom(fromRow))) {
+            throw stream.damaged("it has fewer rows than its footer says", null);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void nextPage(PageStream stream, FieldReader.Flat flat, int fromRow) {
-        if (!stream.nextFrom(fromRow)) {
-            throw stream.damaged("it has fewer rows than its footer says", null);
-        }
+    private boolean enter(PageStream stream, boolean hasPage) {
         Page page = stream.page();
         entry = 0;
         value = 0;
-        count = page.count();
-        if (page.usesDictionary() && page.values() != knownDictionary) {
-            try {
-                learn(page.values(), flat.conversion());
-            } catch (RuntimeException e) {
-                throw Cursor.unfit(stream, e);
-            }
+        count = hasPage ? page.count() : 0;
+        if (hasPage && flat != null && page.usesDictionary() && page.values() != knownDictionary) {
+            learn(stream, page.values());
         }
+        return hasPage;
     }
 
-    private void learn(PlainValues dictionary, Conversion conversion) {
+    private void learn(PageStream stream, PlainValues dictionary) {
         known.clear();
         longestKnown = 0;
-        conversion.keys(dictionary, 0, dictionary.count(), known, last);
+        convert(stream, 0, dictionary.count(), known);
         int[] offsets = known.batch().offsets();
         for (int i = 0; i < dictionary.count(); i++) {
             longestKnown = Math.max(longestKnown, offsets[i + 1] - offsets[i]);

@@ -1,14 +1,18 @@
 package io.tidemark.format.parquet.read;
 
 import io.tidemark.format.key.CoveringKeys;
+import io.tidemark.format.key.ElementKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.key.TextFunction;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of all the rows of a file, in order, a batch at a time. */
 public final class KeyScan {
@@ -22,14 +26,22 @@ public final class KeyScan {
     private final KeyBuffer joined = new KeyBuffer();
     private final KeyBuffer joinedCarried = new KeyBuffer();
     private final CoveringKeys covering = new CoveringKeys();
+    private final @Nullable ElementKeys elements;
 
     /** @param keyColumns how many of the columns make the key. With more, it gives {@link CoveringKeys}. */
-    public KeyScan(OpenFile file, Projection projection, List<Column> projected, int keyColumns) {
+    public KeyScan(
+            OpenFile file,
+            Projection projection,
+            List<Column> projected,
+            int keyColumns,
+            Map<Integer, List<TextFunction>> functions) {
+        this.elements = projected.stream().anyMatch(Column::inList) ? new ElementKeys(projected, joined) : null;
         this.keyColumns = keyColumns;
         this.groups = new GroupScan(file, projection, file.stored().heapRoom());
         for (int i = 0; i < projected.size(); i++) {
             columns.add(new KeyColumn(
-                    projected.get(i).type(),
+                    projected.get(i),
+                    functions.getOrDefault(i, List.of()),
                     projection.reader(i),
                     i == keyColumns - 1 || i == projected.size() - 1,
                     i < keyColumns ? KeyBuffer::new : KeyBuffer::keepingSignedZeros));
@@ -61,7 +73,7 @@ public final class KeyScan {
         int[] rowsBefore = {0};
         run(keys -> {
             keys.forEach(rowsBefore[0], visitor);
-            rowsBefore[0] += keys.count();
+            rowsBefore[0] += keys.rows();
         });
     }
 
@@ -86,10 +98,28 @@ public final class KeyScan {
     }
 
     private KeyBatch encode(int rows) {
-        KeyBatch keys = join(columns.subList(0, keyColumns), rows, joined);
+        List<KeyColumn> parts = columns.subList(0, keyColumns);
+        KeyBatch keys = elements == null ? join(parts, rows, joined) : joinElements(parts, rows, elements);
         return keyColumns == columns.size()
                 ? keys
                 : covering.join(keys, join(columns.subList(keyColumns, columns.size()), rows, joinedCarried));
+    }
+
+    private KeyBatch joinElements(List<KeyColumn> parts, int rows, ElementKeys target) {
+        List<KeyBatch> encoded =
+                parts.stream().map(part -> part.encode(rows).batch()).toList();
+        KeyColumn list = parts.stream().filter(KeyColumn::inList).findFirst().orElseThrow();
+        parts.forEach(part -> part.requireElementsOf(list, rows));
+        target.clear();
+        for (int next = 0; next < rows; next++) {
+            int row = next;
+            target.addRow(list.elementsIn(row), element -> {
+                for (int i = 0; i < encoded.size(); i++) {
+                    parts.get(i).put(encoded.get(i), row, element, joined);
+                }
+            });
+        }
+        return target.batch();
     }
 
     private static KeyBatch join(List<KeyColumn> parts, int rows, KeyBuffer target) {

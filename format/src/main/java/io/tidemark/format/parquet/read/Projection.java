@@ -12,6 +12,7 @@ import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
@@ -95,6 +96,10 @@ public final class Projection {
         List<FieldReader> bound = new ArrayList<>();
         boolean[] used = new boolean[fields.size()];
         for (Column column : columns) {
+            if (column.path() != null) {
+                bound.add(bindPath(column, column.path(), fields));
+                continue;
+            }
             String name = parent + column.name();
             int match = find(column, fields, name);
             if (match >= 0) {
@@ -118,6 +123,63 @@ public final class Projection {
             }
         }
         return bound;
+    }
+
+    /** A stored column has the levels of all that is around it, so a struct's field is read exactly as a column is. */
+    private FieldReader bindPath(Column column, List<Column.Step> path, List<FileField> fields) {
+        Type type = column.inList() ? Types.children(column.type()).get(0).type() : column.type();
+        int listsLeft = FieldPaths.listsAround(column).size();
+        FileField parent = null;
+        FileField list = null;
+        FieldReader reader = new FieldReader.Constant(null);
+        for (int depth = 0; depth < path.size(); depth++) {
+            Column.Step step = path.get(depth);
+            Column own = new Column(step.id(), step.name(), type, false);
+            List<FileField> among = parent == null ? fields : parent.children();
+            if (step.element()) {
+                list = parent;
+                listsLeft--;
+            }
+            if (depth == path.size() - 1) {
+                reader = step.element()
+                        ? bind(own, among.get(0), column.name(), false)
+                        : bindAll(List.of(own), among, path.get(depth - 1).name() + ".", false)
+                                .get(0);
+                break;
+            }
+            int match = step.element() ? 0 : find(own, among, column.name());
+            if (match < 0 || isUntyped(among.get(match))) {
+                break;
+            }
+            parent = among.get(match);
+            if (parent.shape() != (path.get(depth + 1).element() ? Shape.LIST : Shape.STRUCT)) {
+                throw new DamagedObjectException(
+                        location,
+                        "'" + step.name() + "' is " + describe(parent) + " in the file, which has no '" + column.name()
+                                + "'");
+            }
+        }
+        if (listsLeft > 0) {
+            return new FieldReader.Constant(List.of());
+        }
+        boolean constant = reader instanceof FieldReader.Constant;
+        if (parent == null || (list == null && (!constant || reader.equals(new FieldReader.Constant(null))))) {
+            return reader;
+        }
+        if (constant) {
+            sources.add(new Source(parent.firstLeaf(), null, false, List.of()));
+        }
+        return new FieldReader.Inner(
+                sources.size() - 1,
+                reader,
+                parent.definition(),
+                list == null ? 0 : list.definition() + 1,
+                list == null ? 0 : list.repetition() + 1);
+    }
+
+    /** A data frame gives no type to a field that holds only nulls, or to the elements of empty lists. */
+    private static boolean isUntyped(FileField field) {
+        return field.shape() == Shape.FLAT && field.firstLeaf().meaning().kind() == Meaning.Kind.ALWAYS_NULL;
     }
 
     private Object valueOf(Column column, String constant) {
@@ -171,10 +233,7 @@ public final class Projection {
     private FieldReader readerOf(Column column, FileField field, String name, boolean neverNull) {
         Type type = column.type();
         int first = sources.size();
-        // A data frame gives no type to a field that holds only nulls, or to the elements of empty lists.
-        boolean untyped =
-                field.shape() == Shape.FLAT && field.firstLeaf().meaning().kind() == Meaning.Kind.ALWAYS_NULL;
-        if (field.shape() != shape(type) && !untyped) {
+        if (field.shape() != shape(type) && !isUntyped(field)) {
             throw wrongType(column, field, name);
         }
         if (field.shape() == Shape.FLAT) {

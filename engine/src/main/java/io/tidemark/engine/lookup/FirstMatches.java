@@ -1,0 +1,77 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Lookahead;
+import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a row that has several matching elements only at the first of them in the answer's direction. The row itself tells
+ * which that is, so a page needs to know nothing of those before it.
+ */
+record FirstMatches(IndexSpec index, KeyRanges ranges, boolean descending, List<Column> wanted) {
+    /** The wanted columns, and then any that only the keys need. */
+    List<Column> columns() {
+        return RowFetcher.union(wanted, index.terms().sources());
+    }
+
+    /** Takes a row of the {@link #columns} for each entry. */
+    Iterator<Row> among(Iterator<Row> rows) {
+        KeyBatchBuilder keys = index.terms().keysOfRows(columns(), new KeyBuffer());
+        Map<Long, KeyRange> firstEntries = new HashMap<>();
+        return new Lookahead<>() {
+            @Override
+            protected @Nullable Row read() {
+                while (rows.hasNext()) {
+                    Row row = rows.next();
+                    byte[] entry = Objects.requireNonNull(row.entryKey());
+                    if (firstEntries
+                            .computeIfAbsent(row.address(), _ -> firstEntryOf(row, keys))
+                            .contains(entry, 0, entry.length)) {
+                        return new Row(row.address(), Arrays.copyOf(row.values(), wanted.size()), entry);
+                    }
+                }
+                return null;
+            }
+        };
+    }
+
+    /** The one of a row's entries at which the answer gives it. */
+    Optional<byte[]> firstOf(KeyBatch entries) {
+        return first(entries, new KeyRanges(index.entryRanges(ranges.ranges())));
+    }
+
+    private KeyRange firstEntryOf(Row row, KeyBatchBuilder keys) {
+        keys.clear();
+        keys.add(row.values());
+        byte[] key = first(keys.batch(), ranges)
+                .orElseThrow(() -> ErrorCode.DAMAGED.error("An entry of the index on " + index.terms()
+                        + " names a row that has no such value. Run `tidemark index verify`."));
+        return index.entryRanges(List.of(KeyRange.exactly(key))).getFirst();
+    }
+
+    private Optional<byte[]> first(KeyBatch keys, KeyRanges within) {
+        List<byte[]> matching = new ArrayList<>();
+        keys.forEach(0, (_, bytes, start, end) -> {
+            if (within.contains(bytes, start, end)) {
+                matching.add(Arrays.copyOfRange(bytes, start, end));
+            }
+        });
+        return descending
+                ? matching.stream().max(Arrays::compareUnsigned)
+                : matching.stream().min(Arrays::compareUnsigned);
+    }
+}
