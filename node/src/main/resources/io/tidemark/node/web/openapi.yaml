@@ -981,6 +981,7 @@ components:
         limit: {$ref: "#/components/schemas/Long"}
         after: {type: string, description: The next of an earlier reply}
         order: {type: string, enum: [index, address]}
+        descending: {type: boolean}
         count: {type: boolean}
         addresses: {type: boolean}
         explain: {type: boolean}

@@ -8,77 +8,88 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.Violation;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which columns a lookup asks for, and in which order of rows.
  *
- * @param names none for all. Otherwise the index has them, so the lookup is covered.
- * @param positions of those in a whole row
+ * @param columns none for all. Otherwise the index has them, so the lookup is covered.
  */
-public record Manner(List<String> names, List<Integer> positions, boolean inIndexOrder, boolean descending) {
-    public static final Manner PLAIN = new Manner(List.of(), List.of(), false, false);
+public record Manner(List<ModelTerm> columns, ReadOptions.Order order) {
+    public static final Manner PLAIN = new Manner(List.of(), ReadOptions.Order.CHEAPEST);
 
     static Manner random(Dice dice, Schema schema, IndexSpec index) {
-        List<Column> columns = index.included() instanceof Included included && dice.chance(0.7)
+        List<ModelTerm> columns = index.included() instanceof Included included && dice.chance(0.7)
                 ? Stream.of(
-                                index.columns(),
+                                index.terms().readableValues(),
                                 included.askedColumns(),
                                 dice.nextBoolean() ? schema.keyColumns() : List.<Column>of())
                         .flatMap(List::stream)
+                        .map(column -> ModelTerm.of(schema, column.name()))
                         .distinct()
                         .toList()
                 : List.of();
-        double order = index.layout() == Layout.SORTED ? dice.nextDouble() : 1;
         return new Manner(
-                columns.stream().map(Column::name).toList(),
-                Question.positionsOf(schema, columns),
-                order < 0.4,
-                order < 0.2);
+                columns,
+                index.layout() == Layout.SORTED && dice.chance(0.4)
+                        ? dice.among(ReadOptions.Order.INDEX, ReadOptions.Order.DESCENDING)
+                        : ReadOptions.Order.CHEAPEST);
     }
 
     public boolean covered() {
-        return !names.isEmpty();
+        return !columns.isEmpty();
     }
 
     ReadOptions applyTo(ReadOptions options) {
-        ReadOptions chosen = covered() ? options.withColumns(names) : options;
-        return inIndexOrder
-                ? chosen.withOrder(descending ? ReadOptions.Order.DESCENDING : ReadOptions.Order.INDEX)
-                : chosen;
+        ReadOptions chosen = covered() ? options.withColumns(names()) : options;
+        return order.ofIndex() ? chosen.withOrder(order) : chosen;
     }
 
     List<@Nullable Object> select(List<@Nullable Object> row) {
-        return covered() ? Cells.row(Cells.pick(row, positions).toArray()) : row;
+        return covered()
+                ? Cells.row(columns.stream()
+                        .flatMap(column -> column.valuesIn(row).stream())
+                        .toArray())
+                : row;
     }
 
     void check(Question question, Reply reply) {
-        Violation.unless(!covered() || reply.stats().dataReads() == 0, () -> "Rows were fetched for " + question);
-        List<Integer> indexed = covered()
-                ? IntStream.range(0, question.positions().size()).boxed().toList()
-                : question.positions();
-        Comparator<@Nullable Object> byValue = Comparator.nullsFirst(Cells::compare);
-        for (int row = 1; inIndexOrder && row < reply.rows().size(); row++) {
-            List<@Nullable Object> before = Cells.pick(reply.rows().get(row - 1), indexed);
-            List<@Nullable Object> after = Cells.pick(reply.rows().get(row), indexed);
-            int order = IntStream.range(0, indexed.size())
-                    .map(column -> byValue.compare(before.get(column), after.get(column)))
-                    .filter(sign -> sign != 0)
-                    .findFirst()
-                    .orElse(0);
-            Violation.unless(
-                    descending ? order >= 0 : order <= 0, () -> before + " came before " + after + " in " + question);
+        // Only the row tells which of its elements comes first.
+        boolean needsRows = order.ofIndex() && question.terms().stream().anyMatch(ModelTerm::inList);
+        Violation.unless(
+                !covered() || needsRows || reply.stats().dataReads() == 0, () -> "Rows were fetched for " + question);
+        if (!order.ofIndex() || (covered() && !columns.containsAll(question.terms()))) {
+            return;
         }
+        List<Integer> indexed = question.terms().stream().map(columns::indexOf).toList();
+        List<List<@Nullable Object>> keys = reply.rows().stream()
+                .map(row -> covered()
+                        ? Cells.pick(row, indexed)
+                        : question.matchingKeys(row).min(this::compare).orElseThrow())
+                .toList();
+        for (int row = 1; row < keys.size(); row++) {
+            List<@Nullable Object> before = keys.get(row - 1);
+            List<@Nullable Object> after = keys.get(row);
+            Violation.unless(compare(before, after) <= 0, () -> before + " came before " + after + " in " + question);
+        }
+    }
+
+    private int compare(List<@Nullable Object> one, List<@Nullable Object> other) {
+        Comparator<@Nullable Object> byValue = Comparator.nullsFirst(Cells::compare);
+        int sign = Arrays.compare(one.toArray(), other.toArray(), byValue);
+        return order == ReadOptions.Order.DESCENDING ? -sign : sign;
+    }
+
+    private List<String> names() {
+        return columns.stream().map(ModelTerm::text).toList();
     }
 
     @Override
     public String toString() {
-        return (covered() ? " for " + names : "")
-                + (inIndexOrder ? " in its order" : "")
-                + (descending ? ", backwards" : "");
+        return (covered() ? " for " + names() : "") + (order.ofIndex() ? " in the order " + order : "");
     }
 }

@@ -129,7 +129,7 @@ final class Mutations {
                     "hash-lookup",
                     "A hash hit is confirmed before its row is returned",
                     "Return every candidate",
-                    new Edit("RowFetcher", "if (hashed == null ||", "if (true ||")),
+                    new Edit("RowFetcher", "if (matching == null ||", "if (true ||")),
             new Mutation(
                     "hash-delete",
                     "A hash hit is confirmed before its row is deleted",
@@ -289,6 +289,7 @@ final class Mutations {
                     NEIGHBOURS,
                     FollowMutations.ALL,
                     PlanMutations.ALL,
+                    TermMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     GrowthMutations.ALL,

@@ -29,7 +29,16 @@ import java.util.stream.Stream;
 /** Builds, limits, aborts and drops indexes, adds columns, asks for compaction and cleanup, and may drop the table. */
 final class Operator {
     private static final int MOST_INDEXES = 3;
-    private static final int MOST_COLUMNS = 6;
+    private static final int MOST_COLUMNS = 7;
+    private static final List<List<String>> TERMS = List.of(
+            List.of("load.code"),
+            List.of("lower(no_spaces(load.code))"),
+            List.of("lower(tag)"),
+            List.of("upper(id)"),
+            List.of("load.parcels[].code"),
+            List.of("load.parcels[].kg"),
+            List.of("lower(load.parcels[].code)", "load.parcels[].kg"),
+            List.of("tag", "load.parcels[].kg"));
     private static final Set<ErrorCode> OVERTAKEN = Set.of(ErrorCode.EXISTS, ErrorCode.NOT_FOUND, ErrorCode.REFUSED);
 
     private final Client client;
@@ -86,7 +95,10 @@ final class Operator {
                 List.of("id", "leg"),
                 List.of("tag"),
                 List.of("tag", "leg"),
-                List.of(schema.columns().getLast().name()));
+                List.of(flatNameOf(schema.columns().getLast())));
+        if (dice.chance(0.3)) {
+            columns = dice.oneOf(TERMS);
+        }
         Layout layout = dice.among(Layout.SORTED, Layout.HASH);
         // Settling uses this one, so it needs to be common.
         if (schema.keyed() && dice.chance(0.3)) {
@@ -94,14 +106,19 @@ final class Operator {
             layout = dice.among(Layout.HASH, Layout.HASH, Layout.SORTED);
         }
         List<String> include = layout == Layout.SORTED && dice.chance(0.6)
-                ? Stream.of("serial", dice.oneOf(schema.columns()).name())
+                ? Stream.of("serial", flatNameOf(dice.oneOf(schema.columns())))
                         .distinct()
                         .toList()
                 : List.of();
         // The name says what the index is, so a question stays valid if it is dropped and built again.
-        String name = String.join("-", columns) + "." + layout + "." + String.join("-", include);
+        String name = (String.join("-", columns) + "." + layout + "." + String.join("-", include))
+                .replaceAll("[()\\[\\]]|load\\.", "");
         client.execute(new CreateIndex(new IndexPlanned(
                 client.process().uniqueName(), name, columns, layout, dice.among(0, 0, 5, 30), include)));
+    }
+
+    private static String flatNameOf(Column column) {
+        return column.name() + (column.type().nested() ? ".code" : "");
     }
 
     private void alter(Index index) {

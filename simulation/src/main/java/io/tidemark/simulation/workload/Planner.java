@@ -158,7 +158,9 @@ final class Planner {
             case Condition.Range range -> List.of(encoder.range(range.from(), range.to()));
             default -> null;
         };
-        if (ranges == null || state.following() != null) {
+        if (ranges == null
+                || state.following() != null
+                || !probe.index().spec().terms().plain()) {
             return Set.copyOf(files);
         }
         Set<Long> admitted = new FileStatistics(reader, state).admitting(files, first, ranges);

@@ -1,21 +1,29 @@
 package io.tidemark.simulation.workload;
 
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Rows with few keys and values, so that they meet often. Each has a serial number, so no version passes for another. */
 final class RowMaker {
     /** The first two have the same 48-bit hash, and so have the other two when each is joined with leg 0. */
     static final List<String> COLLIDING_IDS = List.of("a1071rl4qey", "aocumfvbiz", "bqqi571oas", "bnoinrg3jq");
 
+    static final ColumnDefinition LOAD =
+            new ColumnDefinition("load", "struct<code:string,parcels:list<struct<code:string,kg:long>>>", false);
+
+    private static final List<String> CODES = Arrays.asList(null, "", "N1", "n1", "N 1", "n12", "É", "é");
     private static final List<String> TAGS = Arrays.asList(null, "", "N1", "N1 2", "N2", "é", "\uE000", "\uD840\uDC00");
-    private static final int FIRST_COLUMNS = 4;
+    private static final int FIRST_COLUMNS = 5;
 
     private final Dice dice;
     private final List<String> ids = new ArrayList<>(COLLIDING_IDS);
@@ -42,7 +50,7 @@ final class RowMaker {
 
     private Object[] row(Schema schema) {
         Object[] row = Arrays.copyOf(
-                new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS)},
+                new Object[] {dice.oneOf(ids), dice.between(0, 1), serial++, dice.oneOf(TAGS), load()},
                 schema.columns().size());
         if (schema.columns().get(1).type() == Type.Primitive.LONG) {
             row[1] = ((Integer) row[1]).longValue();
@@ -53,5 +61,20 @@ final class RowMaker {
             }
         }
         return row;
+    }
+
+    private @Nullable Object load() {
+        List<@Nullable Object> parcels = new ArrayList<>();
+        for (int left = dice.between(0, 3); left > 0; left--) {
+            parcels.add(struct("kg", dice.nextLong(0, 3)));
+        }
+        return struct("parcels", dice.chance(0.1) ? null : parcels);
+    }
+
+    private @Nullable Object struct(String field, @Nullable Object value) {
+        Map<String, @Nullable Object> struct = new LinkedHashMap<>();
+        struct.put("code", dice.oneOf(CODES));
+        struct.put(field, value);
+        return dice.chance(0.1) ? null : struct;
     }
 }

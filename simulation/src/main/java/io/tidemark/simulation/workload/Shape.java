@@ -17,7 +17,8 @@ enum Shape {
                     new ColumnDefinition("id", "string", false),
                     new ColumnDefinition("leg", "long", false),
                     new ColumnDefinition("serial", "long", false),
-                    new ColumnDefinition("tag", "string", false)),
+                    new ColumnDefinition("tag", "string", false),
+                    RowMaker.LOAD),
             List.of());
 
     private final Schema schema;
@@ -28,7 +29,8 @@ enum Shape {
                         new ColumnDefinition("id", "string", true),
                         new ColumnDefinition("leg", "int", true),
                         new ColumnDefinition("serial", "long", true),
-                        new ColumnDefinition("tag", "string", false)),
+                        new ColumnDefinition("tag", "string", false),
+                        RowMaker.LOAD),
                 key);
     }
 

@@ -5,6 +5,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Cargo;
@@ -114,10 +115,15 @@ final class Writer {
         }
     }
 
-    /** A writer of release 0.1 ignores what an index includes. */
+    /** A writer of release 0.1 ignores what an index includes, and its paths and functions. */
     private static List<IndexSpec> asFirstReleaseSees(TableSpec table) {
         return table.indexes().stream()
-                .map(index -> new IndexSpec(index.id(), index.layout(), index.columns()))
+                .map(index -> new IndexSpec(
+                        index.id(),
+                        index.layout(),
+                        index.columns().stream()
+                                .map(column -> new Column(column.id(), column.name(), column.type(), column.required()))
+                                .toList()))
                 .toList();
     }
 }
