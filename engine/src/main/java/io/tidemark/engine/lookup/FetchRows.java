@@ -39,7 +39,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
             memory.put(file.location(), bytes);
             return new ParquetFiles(memory, scheduler, new ReadCache(scheduler, 0))
                     .open(file)
-                    .rows(columns, pages);
+                    .rows(columns.stream().map(Column::withoutPath).toList(), pages);
         }
     }
 

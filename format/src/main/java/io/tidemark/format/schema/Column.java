@@ -36,6 +36,11 @@ public record Column(
         return path != null && path.stream().anyMatch(Step::element);
     }
 
+    /** As it lies in a file that was written with it as a column. */
+    public Column withoutPath() {
+        return new Column(id, name, type, required);
+    }
+
     public Column asOptional(Type other) {
         return new Column(id, name, other, false, path);
     }

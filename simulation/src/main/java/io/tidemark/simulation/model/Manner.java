@@ -1,5 +1,6 @@
 package io.tidemark.simulation.model;
 
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.run.IndexSpec;
@@ -58,8 +59,11 @@ public record Manner(List<ModelTerm> columns, ReadOptions.Order order) {
     }
 
     void check(Question question, Reply reply) {
-        // Only the row tells which of its elements comes first.
-        boolean needsRows = order.ofIndex() && question.terms().stream().anyMatch(ModelTerm::inList);
+        boolean oneKey = question.condition() instanceof Condition.In in
+                && in.values().size() == 1
+                && in.values().getFirst().length == question.terms().size();
+        // Only the row tells which of its elements comes first, unless the entries are few enough to sort by address.
+        boolean needsRows = !oneKey && question.terms().stream().anyMatch(ModelTerm::inList);
         Violation.unless(
                 !covered() || needsRows || reply.stats().dataReads() == 0, () -> "Rows were fetched for " + question);
         if (!order.ofIndex() || (covered() && !columns.containsAll(question.terms()))) {

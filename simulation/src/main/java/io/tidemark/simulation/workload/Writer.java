@@ -121,9 +121,7 @@ final class Writer {
                 .map(index -> new IndexSpec(
                         index.id(),
                         index.layout(),
-                        index.columns().stream()
-                                .map(column -> new Column(column.id(), column.name(), column.type(), column.required()))
-                                .toList()))
+                        index.columns().stream().map(Column::withoutPath).toList()))
                 .toList();
     }
 }
