@@ -24,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,21 +46,6 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         return new IndexTerms(columns, Map.of());
     }
 
-    /** Throws {@code invalid} unless the texts name terms of the schema. */
-    public static IndexTerms parse(Schema schema, List<String> texts) {
-        IndexTerms terms = parse(schema, texts, "index");
-        if (terms.fields.stream()
-                        .filter(Column::inList)
-                        .map(FieldPaths::listsAround)
-                        .distinct()
-                        .count()
-                > 1) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot index " + texts + " together: they lie in different lists. Create an index for each list.");
-        }
-        return terms;
-    }
-
     /** The columns and fields that an entry is to carry. */
     public static IndexTerms parseIncluded(Schema schema, List<String> texts) {
         IndexTerms terms = parse(schema, texts, "include");
@@ -72,7 +58,8 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         return terms;
     }
 
-    private static IndexTerms parse(Schema schema, List<String> texts, String use) {
+    /** Throws {@code invalid} unless the texts name terms of the schema. */
+    public static IndexTerms parse(Schema schema, List<String> texts, String use) {
         List<Column> fields = new ArrayList<>();
         Map<Integer, List<TextFunction>> functions = new TreeMap<>();
         for (String text : texts) {
@@ -95,6 +82,10 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         IndexTerms terms = new IndexTerms(List.copyOf(fields), functions);
         if (texts.isEmpty() || new HashSet<>(terms.texts()).size() < texts.size()) {
             throw ErrorCode.INVALID.error("Invalid columns " + texts + ": name at least one, and each only once");
+        }
+        Stream<List<Integer>> lists = fields.stream().filter(Column::inList).map(FieldPaths::listsAround);
+        if (lists.distinct().count() > 1) {
+            throw ErrorCode.INVALID.error("Cannot " + use + " " + texts + " together: they lie in different lists");
         }
         return terms;
     }

@@ -68,7 +68,7 @@ class NestedFieldsTest {
             Schema schema = fixture.schemaOf("lists");
             ParquetReader reader = fixture.files.open(fixture.files.inspect("lists", schema));
             List<String> entries = new ArrayList<>();
-            IndexTerms.parse(schema, List.of(term))
+            IndexTerms.parse(schema, List.of(term), "index")
                     .scan(reader, List.of())
                     .forEach((row, bytes, start, end) ->
                             entries.add(row + " " + new KeyReader(bytes, start).next(Type.Primitive.INT, true)));

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -34,8 +35,10 @@ final class Deleter {
             Column column = dice.oneOf(schema.columns().stream()
                     .filter(any -> !any.type().nested())
                     .toList());
-            asked.add(Question.random(
-                    dice, oracle.model(), schema, column.name(), new IndexSpec(0, Layout.SORTED, List.of(column))));
+            String term = dice.chance(0.2) ? dice.among("load.code", "lower(load.parcels[].code)") : column.name();
+            IndexSpec keys =
+                    new IndexSpec(0, Layout.SORTED, IndexTerms.parse(schema, List.of(term), "delete by"), null);
+            asked.add(Question.random(dice, oracle.model(), schema, term, keys));
         }
         int number = repeats ? dice.nextInt(asked.size()) : asked.size() - 1;
         String requestId = client.process().name() + "-" + number;

@@ -12,6 +12,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Manner;
+import io.tidemark.simulation.model.ModelTerm;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.Violation;
@@ -122,7 +123,7 @@ class DeletionTest {
     }
 
     private static Question tagIs(String tag) {
-        return new Question("tag", List.of(1), Condition.equalTo(tag), Manner.PLAIN);
+        return new Question("tag", List.of(new ModelTerm("tag", 1)), Condition.equalTo(tag), Manner.PLAIN);
     }
 
     private static List<Object> ids(Story story) {

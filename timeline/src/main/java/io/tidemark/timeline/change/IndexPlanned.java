@@ -58,7 +58,7 @@ public record IndexPlanned(
     public Verdict decide(TableState state) {
         Names.check("index", name);
         IndexLimited.checkRate(maxRowsPerSecond);
-        FeatureLevel.checkAllows(state.header().level(), IndexTerms.parse(state.schema(), columns));
+        FeatureLevel.checkAllows(state.header().level(), IndexTerms.parse(state.schema(), columns, "index"));
         if (include != null) {
             FeatureLevel.checkAllows(state.header().level(), IndexTerms.parseIncluded(state.schema(), include));
         }
@@ -78,7 +78,7 @@ public record IndexPlanned(
         Schema schema = draft.header.schema();
         apply(
                 draft,
-                IndexTerms.parse(schema, columns),
+                IndexTerms.parse(schema, columns, "index"),
                 include == null
                         ? List.of()
                         : IndexTerms.parseIncluded(schema, include).fields());
