@@ -120,9 +120,17 @@ class FileMapTest {
     }
 
     @Test
-    void aChangedByteIsNoticedThoughItsPageHasNoChecksum() throws IOException {
+    void aChangedByteIsNoticedWithNoPageChecksumAndNoDigest() throws IOException {
         writeWide(CompressionCodecName.SNAPPY, 1);
         map();
+        source = new ParquetSource(
+                FILE,
+                source.size(),
+                source.etag(),
+                source.footerLength(),
+                source.footerChecksum(),
+                source.rows(),
+                source.binding());
         fetchCold(2000);
         flippedByte = reads.get(reads.size() - 1).offset() + 100;
         assertThatThrownBy(() -> fetchCold(2000))
