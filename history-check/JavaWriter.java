@@ -118,7 +118,7 @@ public final class JavaWriter {
             case "double" -> value.asDouble();
             case "boolean" -> value.asBoolean();
             case "date" -> LocalDate.parse(value.asText());
-            default -> value.asText();
+            default -> value.isContainerNode() ? JSON.convertValue(value, Object.class) : value.asText();
         };
     }
 

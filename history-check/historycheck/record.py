@@ -110,7 +110,7 @@ def parse_calls(lines: Iterable[str]) -> list[Call]:
         call = Call(**json.loads(line), line=number)
         for side in (call.request, call.reply):
             if isinstance(side.get("rows"), list):
-                side["rows"] = [shared.setdefault(row, row) for row in map(tuple, side["rows"])]
+                side["rows"] = [shared.setdefault(row, row) for row in map(_hashable, side["rows"])]
         calls.append(call)
     return calls
 
@@ -128,3 +128,8 @@ def add_fault(folder: Path, fault: Fault) -> None:
 def read_faults(folder: Path) -> list[Fault]:
     path = folder / FAULTS
     return [Fault(**json.loads(line)) for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def _hashable(value: Any) -> Any:
+    items = value.items() if isinstance(value, dict) else value
+    return tuple(_hashable(item) if isinstance(item, (list, tuple, dict)) else item for item in items)

@@ -8,9 +8,11 @@ from math import inf
 
 from ..load.tables import ALL_COLUMNS
 from ..record import Call, Json, Row
+from ..terms import column_of, in_list
 from .builds import Build
 from .commits import Commit
-from .model import Model, matcher
+from .keys import matching_keys, row_matcher
+from .model import Model
 from .verdict import Promise, Verdict
 
 _STAMP = ALL_COLUMNS.index("stamp")
@@ -39,11 +41,12 @@ def judge_answers(
     answers = list(_answers([call for call in calls if call.kind == "scan"], []))
     for build in builds:
         lookups = [call for call in build.calls if call.kind == "lookup"]
-        for answer in _answers(lookups, [ALL_COLUMNS.index(name) for name in build.columns]):
+        for answer in _answers(lookups, build.columns):
             _judge_use_of_entries(answer, build, definition["key"], verdict)
             answers.append(answer)
     answers.sort(key=lambda answer: answer.instant)
-    for order in [None, *builds]:
+    # Where a row comes in an index on a list depends on which of its elements match.
+    for order in [None, *(build for build in builds if not any(map(in_list, build.columns)))]:
         _judge_order([one for one in answers if one.pages[0].kind == "lookup" and one.ordered_by is order], verdict)
 
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]
@@ -67,13 +70,13 @@ def judge_answers(
             _compare(answer, expected, verdict)
 
 
-def _answers(reads: list[Call], positions: list[int]) -> Iterator[Answer]:
+def _answers(reads: list[Call], terms: list[str]) -> Iterator[Answer]:
     chains = defaultdict(list)
     for call in reads:
         if call.ok:
             chains[call.note.get("chain", call.line)].append(call)
     for pages in chains.values():
-        yield Answer(pages, matcher(pages[0].request, positions))
+        yield Answer(pages, row_matcher(pages[0].request, terms))
 
 
 def _judge_use_of_entries(answer: Answer, build: Build, key: list[str], verdict: Verdict) -> None:
@@ -82,14 +85,17 @@ def _judge_use_of_entries(answer: Answer, build: Build, key: list[str], verdict:
     chosen = set(first.request.get("columns", ALL_COLUMNS))
     counts = bool(first.request.get("count"))
     covered = bool(build.include) and (counts or chosen <= {*build.columns, *build.include, *key})
+    if any(map(in_list, build.columns)):
+        one_value = bool(first.request.keys() & {"equals", "is_null"}) or len(set(first.request.get("in", []))) == 1
+        covered = covered and one_value
     if covered:
         fetches = sum(page.reply.get("stats", {}).get("data_reads", 0) for page in answer.pages)
         verdict.require(Promise.INDEX_ANSWERS, fetches == 0, first, "made", fetches, "fetches")
     if covered or first.request.get("order") == "index":
         answer.ordered_by = build
-        positions = [ALL_COLUMNS.index(name) for name in build.columns]
-        values = [[(row[position] is not None, row[position]) for position in positions] for row in answer.rows]
-        if chosen >= set(build.columns):
+        if chosen >= set(map(column_of, build.columns)):
+            matches = map(matching_keys(first.request, build.columns), answer.rows)
+            values = [min([(value is not None, value) for value in key] for key in keys) for keys in matches if keys]
             verdict.require(Promise.ONE_ORDER, values == sorted(values), first, "gave its values out of order")
 
 

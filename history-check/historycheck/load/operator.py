@@ -2,12 +2,13 @@
 
 import itertools
 
-from ..record import Call, Json
+from ..record import HELD_LEVEL, Call, Json
+from ..terms import column_of
 from .session import Client, Index, Session
 from .tables import ADDED_TYPES, INCLUDES, INDEXES
 
 _KEPT_INDEXES = 3
-_TURNS_THAT_ADD_A_COLUMN = (1, 4, 16, 48)
+_TURNS_THAT_ADD_A_COLUMN = (1, 2, 3, 5, 16, 48)
 
 
 class Builder(Client):
@@ -32,7 +33,9 @@ class Builder(Client):
 
     def create(self, max_rows_per_second: int | None) -> Index:
         taken = [index.columns for index in self.indexes]
-        possible = [choice for choice in INDEXES if set(choice[0]) <= set(self.session.columns)]
+        takes_terms = self.call("table", {}).reply.get("feature_level", 0) > HELD_LEVEL
+        known = set(self.session.columns)
+        possible = [choice for choice in INDEXES if set(map(column_of if takes_terms else str, choice[0])) <= known]
         columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
         wanted = self.random.choice(INCLUDES) if layout == "sorted" else []
         include = [name for name in wanted if name in self.session.columns]

@@ -6,6 +6,8 @@ from ..record import Json
 from .api import JSON_LINES
 from .session import Client, Index, Session
 
+_PLANNED = (["id"], ["postcode"], ["recipient.postcode"])
+
 
 class Reader(Client):
     def __init__(self, session: Session, name: str, server: str) -> None:
@@ -24,7 +26,7 @@ class Reader(Client):
                 self.call("table", {}, server=self._server)
             elif draw < 0.28:
                 self._read("scan", self._instant(), {})
-            elif draw < 0.38 and (on_text := [index for index in indexes if index.columns in (["id"], ["postcode"])]):
+            elif draw < 0.38 and (on_text := [index for index in indexes if index.columns in _PLANNED]):
                 self._plan(self.random.choice(on_text))
             else:
                 index = self.random.choice(indexes)
@@ -47,7 +49,7 @@ class Reader(Client):
     def _manner(self, index: Index) -> Json:
         manner: Json = {"order": "index"} if index.layout == "sorted" and self.random.random() < 0.3 else {}
         if index.include and self.random.random() < 0.7:
-            manner["columns"] = sorted({*index.columns, *index.include, *self.table.key})
+            manner["columns"] = sorted({*index.columns, *index.include, *self.table.key} & set(self.session.columns))
         return manner
 
     def _instant(self) -> Json:

@@ -6,12 +6,20 @@ from random import Random
 from typing import Any
 
 from ..record import Json, Row
+from ..terms import column_of
 
 # No two rows have the same stamp, so a row that is lost, doubled or stale cannot pass for another.
 TYPES = {"id": "string", "seq": "long", "postcode": "string", "depot": "long", "stamp": "string"}
 COLUMNS = list(TYPES)
 # These are added in this order while the load runs. A row has null in those that its writer did not know.
-ADDED_TYPES = {"weight": "double", "due": "date", "fragile": "boolean", "floor": "int"}
+ADDED_TYPES = {
+    "weight": "double",
+    "recipient": "struct<postcode:string>",
+    "parcels": "list<struct<barcode:string>>",
+    "due": "date",
+    "fragile": "boolean",
+    "floor": "int",
+}
 ALL_COLUMNS = COLUMNS + list(ADDED_TYPES)
 
 INDEXES = [
@@ -28,6 +36,11 @@ INDEXES = [
     (["fragile", "depot"], "sorted"),
     (["floor"], "hash"),
     (["id", "seq"], "sorted"),
+    (["lower(postcode)"], "hash"),
+    (["recipient.postcode"], "hash"),
+    (["upper(no_spaces(recipient.postcode))"], "sorted"),
+    (["parcels[].barcode"], "sorted"),
+    (["lower(parcels[].barcode)"], "hash"),
 ]
 # What a sorted index includes, if its columns exist by then. The stamp is in each, so that rows can be told apart.
 # None covers all of a table's columns, so the judge can tell from a request whether it is covered.
@@ -71,6 +84,12 @@ class Table:
                 return _LONG_POSTCODE + str(random.randrange(3))
             case "postcode":
                 return f"{random.choice(_AREAS)}{int(40 * random.random() ** 2)}"
+            case "recipient":
+                return None if random.random() < 0.1 else {"postcode": _code(random, null_share=0.1)}
+            case "parcels":
+                return [{"barcode": _code(random, null_share=0.05)} for _ in range(random.randrange(4))]
+            case _ if column not in ALL_COLUMNS:
+                return _code(random, null_share=0)
             case "weight":
                 return random.choice([-1, 1]) * (random.randrange(20) / 8)  # also -0.0, which equals 0.0
             case "due":
@@ -95,13 +114,19 @@ class Table:
         if layout == "sorted":
             low, high = sorted([value, probe()])
             choices.append(random.choice([{"from": low, "to": high}] * 4 + [{"from": high}, {"to": low}]))
-            if isinstance(value, list) or TYPES.get(columns[0]) == "string":
+            if isinstance(value, list) or (TYPES | ADDED_TYPES).get(columns[0], "string") == "string":
                 choices.append({"prefix": value[:-1]})
             if isinstance(value, list):
                 choices += [{"equals": value[:-1]}, {"in": [value[:-1], probe(), probe()[:-1]]}]
-            if len(columns) == 1 and columns[0] in ("postcode", *ADDED_TYPES):
+            if len(columns) == 1 and column_of(columns[0]) in ("postcode", *ADDED_TYPES):
                 choices.append({"is_null": True})
         return random.choice(choices)
+
+
+def _code(random: Random, null_share: float) -> str | None:
+    """As people type it."""
+    code = f"{random.choice(_AREAS)}{random.choice(['', ' '])}{int(20 * random.random() ** 2)}"
+    return None if random.random() < null_share else random.choice([code, code.lower()])
 
 
 def public_name(name: str) -> str:
