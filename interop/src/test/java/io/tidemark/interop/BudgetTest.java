@@ -22,6 +22,8 @@ import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.task.Lane;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.iceberg.follow.IcebergSources;
@@ -90,7 +92,11 @@ class BudgetTest {
             optional(2, "at", Types.TimestampType.withZone()),
             optional(3, "payload", Types.StringType.get()),
             optional(4, "postcode", Types.StringType.get()));
+    private static final MessageType POSTCODE_NEAR_THE_ID = new MessageType(
+            FIELDS.getName(),
+            Stream.of("id", "at", "postcode", "payload").map(FIELDS::getType).toList());
     private static final int FILES = 3;
+    private static final int ROW_GROUPS = 5;
     private static final int ROWS = 6000;
     private static final int PAYLOAD_BYTES = 4000;
     private static final long FOOTER_READ = 32 << 10;
@@ -109,6 +115,7 @@ class BudgetTest {
     static Path folder;
 
     private static final List<WideFile> WIDE = new ArrayList<>();
+    private static final List<WideFile> GROUPED = new ArrayList<>();
     private static Path lake;
     private static RestCatalogServer catalog;
     private static SystemScheduler scheduler;
@@ -134,10 +141,18 @@ class BudgetTest {
         for (int i = 0; i < FILES; i++) {
             WIDE.add(write("wide/" + i + ".parquet", i, true));
         }
+        for (int i = 0; i < 8; i++) {
+            GROUPED.add(write(ON_S3 + "grouped/" + i + ".parquet", i, true, POSTCODE_NEAR_THE_ID, 1500, ROW_GROUPS));
+        }
+        createSource("source", WIDE);
+        createSource("grouped", GROUPED);
+    }
+
+    private static void createSource(String name, List<WideFile> files) throws IOException {
         try (RESTCatalog client = StockClients.connect("lake", catalog.uri(), Map.of())) {
-            Table source = client.createTable(TableIdentifier.of("db", "source"), SCHEMA);
+            Table source = client.createTable(TableIdentifier.of("db", name), SCHEMA);
             AppendFiles append = source.newAppend();
-            WIDE.forEach(file -> append.appendFile(DataFiles.builder(source.spec())
+            files.forEach(file -> append.appendFile(DataFiles.builder(source.spec())
                     .withPath(file.uri())
                     .withFileSizeInBytes(file.size)
                     .withRecordCount(ROWS)
@@ -174,6 +189,38 @@ class BudgetTest {
         // The worker has a cache of its own, so it reads each footer that only the server has seen.
         assertThat(builds.reads).isBetween(2L * FILES, 3L * FILES);
         assertThat(builds.bytes).isBetween(columns, columns + FILES * 4096);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"import", "follow", "commit"})
+    void onS3TheWholeJobReadsEachFooterOnceAndEachRowGroupOnce(String way) {
+        start(Duration.ofDays(1));
+        takeIn(way, ON_S3 + "grouped", "grouped", GROUPED);
+
+        buildBothTogether();
+
+        Cost job = spent();
+        assertThat(job.reads).isEqualTo(GROUPED.size() * (1L + ROW_GROUPS));
+        assertThat(job.looks).isLessThanOrEqualTo(GROUPED.size());
+    }
+
+    @Test
+    void buildsDoWithoutFootersThatAreLostOrDamaged() {
+        start(Duration.ofDays(1));
+        takeIn("import", ON_S3 + "grouped", "grouped", GROUPED);
+        String id = server.table("t").id();
+        FooterPacks.deleteOld(node.store(), scheduler.nowMillis());
+        assertThat(FooterPacks.list(node.store(), id).values())
+                .singleElement()
+                .satisfies(pack -> node.store().put(pack.location(), new byte[99]));
+
+        buildBothTogether();
+
+        assertThat(spent().reads).isEqualTo(GROUPED.size() * (2L + ROW_GROUPS));
+        assertThat(server.reader("t").verify("postcode", null).exact()).isTrue();
+        FooterPacks.deleteOld(
+                node.store(), scheduler.nowMillis() + Duration.ofDays(2).toMillis());
+        assertThat(FooterPacks.list(node.store(), id)).isEmpty();
     }
 
     @Test
@@ -264,23 +311,42 @@ class BudgetTest {
         return rows;
     }
 
+    /** On a new worker, which has no footer in its cache. */
+    private void buildBothTogether() {
+        worker.close();
+        await().atMost(PATIENCE).until(() -> server.board().slots() == 0);
+        for (String column : List.of("id", "postcode")) {
+            server.execute("t", new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0)));
+        }
+        await().atMost(PATIENCE).until(() -> server.board().queued(Lane.BUILD) == 2);
+        worker = new Worker(nodeOn(node.store(), node.settings()), "another", 1);
+        worker.start();
+        await().atMost(PATIENCE)
+                .until(() -> server.index("t", "id").ready()
+                        && server.index("t", "postcode").ready());
+    }
+
     private void takeIn(String way) {
+        takeIn(way, "wide", "source", WIDE);
+    }
+
+    private void takeIn(String way, String place, String source, List<WideFile> files) {
         switch (way) {
             case "import" ->
                 new Importer(node, server, policy)
                         .run(
                                 new ImportRequest(
-                                        "t", lake.resolve("wide").toUri().toString(), false, Map.of(), null, false),
+                                        "t", lake.resolve(place).toUri().toString(), false, Map.of(), null, false),
                                 Caller.PRESENT);
             case "follow" ->
                 new NewFollowers(node, server)
-                        .create("t", new SourceName("lake", "db.source"), Retention.DEFAULT, Caller.PRESENT);
+                        .create("t", new SourceName("lake", "db." + source), Retention.DEFAULT, Caller.PRESENT);
             default -> {
                 create(List.of());
-                commit("first", false, WIDE);
+                commit("first", false, files);
             }
         }
-        await().atMost(PATIENCE).until(() -> server.table("t").files().live().files() == FILES);
+        await().atMost(PATIENCE).until(() -> server.table("t").files().live().files() == files.size());
     }
 
     private void create(List<String> key) {
@@ -343,21 +409,28 @@ class BudgetTest {
     }
 
     private static WideFile write(String name, long seed, boolean pageChecksums) throws IOException {
+        return write(name, seed, pageChecksums, FIELDS, ROWS, 1);
+    }
+
+    private static WideFile write(
+            String name, long seed, boolean pageChecksums, MessageType fields, int rows, int rowGroups)
+            throws IOException {
         Path path = lake.resolve(name);
         Files.createDirectories(path.getParent());
         Random random = new Random(seed);
         byte[] noise = new byte[PAYLOAD_BYTES];
         var writer = ExampleParquetWriter.builder(new LocalOutputFile(path))
-                .withType(FIELDS)
+                .withType(fields)
+                .withRowGroupRowCountLimit(rows / rowGroups)
                 .withCompressionCodec(CompressionCodecName.ZSTD)
                 .withPageWriteChecksumEnabled(pageChecksums)
                 .build();
         try (writer) {
-            for (int i = 0; i < ROWS; i++) {
+            for (int i = 0; i < rows; i++) {
                 random.nextBytes(noise);
-                writer.write(new SimpleGroup(FIELDS)
+                writer.write(new SimpleGroup(fields)
                         .append("id", new UUID(random.nextLong(), random.nextLong()).toString())
-                        .append("at", new NanoTime(2_461_000, 1000L * random.nextInt(1 << 30)))
+                        .append("at", new NanoTime(2_461_000, 1000L * random.nextInt(rowGroups == 1 ? 1 << 30 : 4)))
                         .append("payload", Base64.getEncoder().encodeToString(noise))
                         .append("postcode", "N" + random.nextInt(1000)));
             }

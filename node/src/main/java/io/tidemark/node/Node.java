@@ -12,6 +12,7 @@ import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.identity.StaleProofs;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.HealthRoute;
@@ -235,6 +236,12 @@ public final class Node implements AutoCloseable {
             Lifetime serving = new Lifetime(scheduler);
             stops.push(serving::end);
             StaleProofs.sweepDuring(serving, cluster, scheduler);
+            scheduler.after(
+                    Duration.ofMinutes(10),
+                    () -> serving.repeat(
+                            "Removing old packs of footers",
+                            Duration.ofHours(1),
+                            () -> FooterPacks.deleteOld(cluster, scheduler.nowMillis())));
             StagedTables staged = new StagedTables(direct, scheduler);
             // Not at once, since its first round may have a long listing.
             scheduler.after(

@@ -167,6 +167,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public Optional<ObjectEnd> readEnd(String location, int bytes) {
+        return reading(location, () -> holder(location).readEnd(location, bytes));
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         return reading(location, () -> holder(location).stat(location));
     }

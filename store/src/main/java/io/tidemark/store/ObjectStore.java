@@ -109,6 +109,14 @@ public interface ObjectStore extends AutoCloseable {
 
     Optional<ObjectInfo> stat(String location);
 
+    /**
+     * A {@link #stat} and a read of up to that many last bytes, in one request. Empty if the store does not answer so, for whatever
+     * reason, and {@code stat} then tells.
+     */
+    default Optional<ObjectEnd> readEnd(String location, int bytes) {
+        return Optional.empty();
+    }
+
     /** The first {@code limit} objects, in name order, below a folder whose name ends in a slash. */
     List<ObjectInfo> list(String folder, int limit);
 

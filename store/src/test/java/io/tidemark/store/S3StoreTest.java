@@ -59,6 +59,18 @@ class S3StoreTest extends StoreContract {
     }
 
     @Test
+    void givesAnObjectsEndWithItsVersion() {
+        store.put("three", new byte[] {1, 2, 3});
+        store.put("none", new byte[0]);
+
+        assertThat(store.readEnd("three", 2).orElseThrow().bytes()).containsExactly(2, 3);
+        assertThat(store.readEnd("three", 9).orElseThrow().bytes()).containsExactly(1, 2, 3);
+        assertThat(store.readEnd("three", 2).map(ObjectEnd::info)).isEqualTo(store.stat("three"));
+        assertThat(store.readEnd("none", 2)).isEmpty();
+        assertThat(store.readEnd("absent", 2)).isEmpty();
+    }
+
+    @Test
     void copiesOnlyTheVersionThatItIsGiven() {
         store.put("in/a b+é", new byte[] {1, 2});
         ObjectInfo first = store.stat("in/a b+é").orElseThrow();

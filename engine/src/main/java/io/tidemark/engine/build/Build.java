@@ -66,13 +66,15 @@ final class Build {
                     ? term.confirmedState().index(index.id()).backfill()
                     : divide(job);
             Pacer pacer = new Pacer(term, index.id());
+            PackedFooters footers = new PackedFooters(term);
             // Segments are queued in turn, so that while one waits for its last tasks, the next has work for the slots.
             Deque<CompletableFuture<?>> begun = new ArrayDeque<>();
             for (Segment segment : progress.segments().values()) {
                 while (begun.size() >= 2 + term.board().slots() / SLOTS_PER_SEGMENT) {
                     job.await(begun.remove());
                 }
-                begun.add(job.vital(new SegmentBackfill(term, job, index, pacer, passes).start(segment, arrived)));
+                begun.add(job.vital(
+                        new SegmentBackfill(term, job, index, pacer, passes, footers).start(segment, arrived)));
             }
             arrived.run();
             begun.forEach(job::await);

@@ -5,7 +5,9 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
@@ -24,13 +26,15 @@ import org.slf4j.LoggerFactory;
  * Writes the entries of some files.
  *
  * @param riders other builds that get their entries from the same pass. One that fails is left out of the result.
+ * @param footerPacks where some of the files' footers may be
  */
 public record IndexFiles(
         IndexSpec index,
         List<ParquetSource> files,
         Purpose purpose,
         Output output,
-        @Since(Passes.FEATURE_LEVEL) @Nullable List<Rider> riders)
+        @Since(Passes.FEATURE_LEVEL) @Nullable List<Rider> riders,
+        @Since(TakeIn.FEATURE_LEVEL) @Nullable List<String> footerPacks)
         implements WritingTask<Shards> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexFiles.class);
 
@@ -53,7 +57,7 @@ public record IndexFiles(
     public record Rider(IndexSpec index, Purpose purpose, Output output) {}
 
     public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output) {
-        this(index, files, purpose, output, null);
+        this(index, files, purpose, output, null, null);
     }
 
     @Override
@@ -61,7 +65,11 @@ public record IndexFiles(
         Map<IndexSpec, Rider> all = new LinkedHashMap<>(Map.of(index, new Rider(index, purpose, output)));
         Objects.requireNonNullElse(riders, List.<Rider>of()).forEach(rider -> all.put(rider.index, rider));
         Map<Long, Shards> written = new TreeMap<>();
-        try (RunWriter.Pass pass = node.runWriter().pass(files, List.copyOf(all.keySet()))) {
+        try (RunWriter.Pass pass = node.runWriter()
+                .pass(
+                        files,
+                        footerPacks == null ? FooterPacks.NONE : new FooterPacks(footerPacks),
+                        List.copyOf(all.keySet()))) {
             for (IndexSpec next : pass.order()) {
                 try {
                     written.put(next.id(), write(node, pass, Objects.requireNonNull(all.get(next))));

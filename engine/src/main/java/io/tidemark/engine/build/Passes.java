@@ -91,8 +91,9 @@ final class Passes {
         return ends;
     }
 
-    synchronized Offer offer(Job job, IndexSpec index, IndexFiles.Purpose purpose, Stretch stretch) {
-        Offer offer = new Offer(job, new IndexFiles.Rider(index, purpose, job.output()), stretch);
+    synchronized Offer offer(
+            Job job, IndexSpec index, IndexFiles.Purpose purpose, Stretch stretch, List<String> footerPacks) {
+        Offer offer = new Offer(job, new IndexFiles.Rider(index, purpose, job.output()), stretch, footerPacks);
         if (possible()) {
             open.computeIfAbsent(stretch, _ -> new ArrayList<>()).add(offer);
         }
@@ -126,11 +127,13 @@ final class Passes {
         private final Job job;
         private final IndexFiles.Rider wish;
         private final Stretch stretch;
+        private final List<String> footerPacks;
         private final CompletableFuture<Void> boarded = new CompletableFuture<>();
         private final CompletableFuture<Optional<Segment.Piece>> ride = new CompletableFuture<>();
         private volatile boolean queued;
 
-        private Offer(Job job, IndexFiles.Rider wish, Stretch stretch) {
+        private Offer(Job job, IndexFiles.Rider wish, Stretch stretch, List<String> footerPacks) {
+            this.footerPacks = footerPacks;
             this.job = job;
             this.wish = wish;
             this.stretch = stretch;
@@ -187,7 +190,8 @@ final class Passes {
                     wish.output(),
                     riders.isEmpty()
                             ? null
-                            : riders.stream().map(rider -> rider.wish).toList());
+                            : riders.stream().map(rider -> rider.wish).toList(),
+                    footerPacks.isEmpty() ? null : footerPacks);
         }
 
         private Segment.Piece pieceOf(List<DataFile> files, Shards written) {

@@ -47,10 +47,12 @@ final class SegmentBackfill {
     private final Pacer pacer;
     private final SteppedSort steps;
     private final Passes passes;
+    private final PackedFooters footers;
     private long rowsLeftFromId = -1;
     private long rowsLeft;
 
-    SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer, Passes passes) {
+    SegmentBackfill(Term term, Job job, IndexSpec index, Pacer pacer, Passes passes, PackedFooters footers) {
+        this.footers = footers;
         this.passes = passes;
         this.term = term;
         this.job = job;
@@ -69,6 +71,7 @@ final class SegmentBackfill {
             return term.scheduler().start(() -> merger(segment).resume());
         }
         long rows = retainedRows(segment.fromId(), segment.toId());
+        footers.place(term.state().retainedFiles(segment.fromId(), segment.toId()));
         TaskGroup group = sizes(rows).sortingGroup();
         Map<Long, Supplier<CompletableFuture<Run>>> sorts = passes.inTurn(() -> offer(segment, rows, group));
         offered.run();
@@ -99,7 +102,8 @@ final class SegmentBackfill {
                         job,
                         index,
                         sizes(rows).purpose(whole, gap.rows()),
-                        new Passes.Stretch(gap.fromId(), gap.toId()));
+                        new Passes.Stretch(gap.fromId(), gap.toId()),
+                        footers.of(gap.fromId(), gap.toId()));
                 sorts.put(gap.fromId(), () -> sortInTime(segment, gap, offer, group));
             }
         }

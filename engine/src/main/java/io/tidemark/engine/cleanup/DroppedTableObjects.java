@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -26,6 +27,7 @@ public final class DroppedTableObjects {
             for (String folder : List.of(
                     head.state().paths().root(),
                     head.state().paths().incoming(),
+                    FooterPacks.folderOf(head.state().id()),
                     ReleasedFiles.witnessFolder(head.state().paths()))) {
                 store.delete(store.list(folder, Integer.MAX_VALUE).stream()
                         .map(ObjectInfo::location)

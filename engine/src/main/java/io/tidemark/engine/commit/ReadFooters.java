@@ -8,16 +8,20 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inspects some files of a large commit.
  *
  * @param defersChecks as the server's {@link TakeIn} does
+ * @param packFor the id of the table for whose builds it leaves the footers
  */
 public record ReadFooters(
         Schema schema,
         List<SharedInspection.Offer> files,
-        @Since(TakeIn.FEATURE_LEVEL) boolean defersChecks) implements Task<ReadFooters.Found> {
+        @Since(TakeIn.FEATURE_LEVEL) boolean defersChecks,
+        @Since(TakeIn.FEATURE_LEVEL) @Nullable String packFor)
+        implements Task<ReadFooters.Found> {
     private static final int PARALLEL_FILES = 8;
 
     /** @param sources none if any file failed. The server then reads them itself, and so the caller hears its own verdict. */
@@ -27,7 +31,13 @@ public record ReadFooters(
     public Found run(NodeContext node) {
         NodeContext taking = node.during(TakeIn.partOf(node.store(), defersChecks));
         try {
-            return new Found(node.scheduler().map(files, PARALLEL_FILES, file -> file.inspect(taking, schema)));
+            return new Found(taking.parquet()
+                    .inspectForBuilds(
+                            packFor,
+                            files,
+                            SharedInspection.Offer::location,
+                            PARALLEL_FILES,
+                            file -> file.inspect(taking, schema)));
         } catch (TidemarkException unusable) {
             return new Found(List.of());
         }

@@ -36,7 +36,11 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
 
     /** Returns the files in their order, or throws what this server finds wrong with one. */
     public List<ParquetSource> inspect(List<Offer> files, int parallelism) {
-        return inspect(files, some -> node.scheduler().map(some, parallelism, file -> file.inspect(node, schema)));
+        return inspect(
+                files,
+                some -> node.parquet()
+                        .inspectForBuilds(
+                                tableId, some, Offer::location, parallelism, file -> file.inspect(node, schema)));
     }
 
     boolean isWorthwhile(int files) {
@@ -58,7 +62,11 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
         boolean defersChecks = node.store() instanceof TakeIn takeIn && takeIn.defersChecks();
         TaskGroup group = new TaskGroup(Lane.BUILD, true);
         List<CompletableFuture<Result>> tasks = groups.stream()
-                .map(some -> board.submit(tableId, new ReadFooters(schema, some, defersChecks), group, null))
+                .map(some -> board.submit(
+                        tableId,
+                        new ReadFooters(schema, some, defersChecks, defersChecks ? tableId : null),
+                        group,
+                        null))
                 .toList();
         // Each is decoded as it comes, and not all by this thread at the end.
         List<CompletableFuture<List<ParquetSource>>> results = tasks.stream()

@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -7,10 +8,18 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the footers of new data files. */
-public record InspectFiles(String layout, Schema schema, List<SourceFile> files)
-        implements SourceTask<InspectFiles.Inspected> {
+/**
+ * Reads the footers of new data files.
+ *
+ * @param packFor the id of the table for whose builds it leaves the footers
+ */
+public record InspectFiles(
+        String layout,
+        Schema schema,
+        List<SourceFile> files,
+        @Since(TakeIn.FEATURE_LEVEL) @Nullable String packFor) implements SourceTask<InspectFiles.Inspected> {
     public record Inspected(List<ParquetSource> list) {}
 
     /** Only the last task of a change is not full, and it has the allowance that gives small files their digests at once. */
@@ -19,13 +28,18 @@ public record InspectFiles(String layout, Schema schema, List<SourceFile> files)
         return SourceTask.super.run(
                 files.size() < Mirror.FOOTERS_PER_TASK
                         ? node.during(TakeIn.of(node.store(), TakeIn.FEATURE_LEVEL))
-                        : node);
+                        : node.during(TakeIn.partOf(node.store(), true)));
     }
 
     @Override
     public Inspected run(NodeContext node, SourceReader source) {
-        return new Inspected(
-                node.scheduler().map(files, SourceTask.parallelReads(node), file -> source.inspect(file, schema)));
+        return new Inspected(node.parquet()
+                .inspectForBuilds(
+                        packFor,
+                        files,
+                        SourceFile::location,
+                        SourceTask.parallelReads(node),
+                        file -> source.inspect(file, schema)));
     }
 
     @Override

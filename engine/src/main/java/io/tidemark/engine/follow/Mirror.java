@@ -391,7 +391,8 @@ final class Mirror {
                 room,
                 new Intake.Plan(snapshot.id(), rules, files),
                 term.state().files().intakeOf(Intake.FOLLOWER) instanceof Intake own ? own : earlierTry,
-                some -> new InspectFiles(layout, head.schema(), some));
+                some -> new InspectFiles(
+                        layout, head.schema(), some, term.state().id()));
     }
 
     private void reconcileRest(
@@ -565,8 +566,11 @@ final class Mirror {
         footers.keySet().retainAll(added.stream().map(SourceFile::key).collect(Collectors.toSet()));
         List<SourceFile> unread =
                 added.stream().filter(file -> !footers.containsKey(file.key())).toList();
+        String packFor = position() == null && Follower.isAtLevel4(term.state())
+                ? term.state().id()
+                : null;
         List<InspectFiles> tasks = Groups.ofSize(unread, FOOTERS_PER_TASK).stream()
-                .map(files -> new InspectFiles(layoutOf(head), head.schema(), files))
+                .map(files -> new InspectFiles(layoutOf(head), head.schema(), files, packFor))
                 .toList();
         Iterator<SourceFile> files = unread.iterator();
         workers.runAll(tasks, unread.size() <= QUICK_FOOTERS)

@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -175,7 +176,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
-        List<Found> found = context.scheduler().map(named, parallelism, file -> find(table.schema(), rules, file));
+        Function<String, Found> find = file -> find(table.schema(), rules, file);
+        List<Found> found = commit.imports() || first
+                ? context.parquet().inspectForBuilds(table.id(), named, policy::check, parallelism, find)
+                : context.scheduler().map(named, parallelism, find);
         TimeUnits times = times(table);
         found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
         DurationUnits units = unitsOf(table);

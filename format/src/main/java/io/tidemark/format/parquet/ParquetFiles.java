@@ -25,6 +25,8 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Types;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.util.List;
@@ -61,6 +63,18 @@ public final class ParquetFiles {
     /** The same files, read through a wrapper of the store. */
     public ParquetFiles through(ObjectStore wrapper) {
         return new ParquetFiles(wrapper, scheduler, cache);
+    }
+
+    /** Inspects the files that a table begins with, or imports. It leaves {@link FooterPacks} if this is a take-in and the table is named. */
+    public <F, R> List<R> inspectForBuilds(
+            @Nullable String tableId,
+            List<F> files,
+            Function<F, String> locationOf,
+            int parallelism,
+            Function<F, R> inspect) {
+        return tableId != null && store instanceof TakeIn takeIn
+                ? takeIn.packing(tableId, files, locationOf, scheduler, parallelism, inspect)
+                : scheduler.map(files, parallelism, inspect);
     }
 
     /** Takes a file in place, by column name. Throws {@code invalid} if it does not fit. */
@@ -152,6 +166,13 @@ public final class ParquetFiles {
             takeIn.wholeIfAllowed(stored(source), source.size());
         }
         return reader(source, footer(source), FileEnd.NONE, hasCheapSums(source));
+    }
+
+    /** For reading keys. A footer that is in one of the packs is not read. */
+    public ParquetReader open(ParquetSource source, FooterPacks packs) {
+        return packs.find(source, store, cache)
+                .map(footer -> reader(source, footer, FileEnd.NONE, hasCheapSums(source)))
+                .orElseGet(() -> open(source));
     }
 
     /** For a reader whose rows get checksums of their own. It may first read the file whole, to hold it to its digest. */
@@ -400,14 +421,26 @@ public final class ParquetFiles {
                     takeIn,
                     new StoredFile(takeIn, location, known.get().etag()),
                     known.get().size(),
+                    null,
                     use);
         }
-        ObjectInfo info = stat(location);
-        return inTakeIn(takeIn, new StoredFile(takeIn, location, info.etag()), info.size(), use);
+        Optional<ObjectEnd> end = Locations.isS3Uri(takeIn.uriOf(location))
+                ? takeIn.readEnd(location, takeIn.likelyFooterBytes())
+                : Optional.empty();
+        ObjectInfo info = end.map(ObjectEnd::info).orElseGet(() -> stat(location));
+        return inTakeIn(
+                takeIn,
+                new StoredFile(takeIn, location, info.etag()),
+                info.size(),
+                end.map(ObjectEnd::bytes).orElse(null),
+                use);
     }
 
-    private <T> T inTakeIn(TakeIn takeIn, StoredFile file, long size, Function<Inspection, T> use) {
-        return inspect(file, size, takeIn.wholeIfAllowed(file, size), FooterTurns.CHECKING, found -> {
+    private <T> T inTakeIn(
+            TakeIn takeIn, StoredFile file, long size, byte @Nullable [] end, Function<Inspection, T> use) {
+        byte[] whole = takeIn.wholeIfAllowed(file, size, end == null ? new byte[0] : end);
+        return inspect(file, size, whole == null ? end : whole, FooterTurns.CHECKING, found -> {
+            takeIn.noteFooter(found);
             Footer footer = found.footer();
             if (store instanceof TakeIn && takeIn.mayCacheFooter(footer.sizeInBytes())) {
                 cache.put(footerKey(found.source()), footer, footer.sizeInBytes());
@@ -434,8 +467,8 @@ public final class ParquetFiles {
 
     /** The result must not keep the decoded footer, which is counted only until then. */
     private <T> T inspect(
-            StoredFile file, long size, byte @Nullable [] whole, FooterTurns turns, Function<Inspection, T> use) {
-        byte[] tail = whole == null ? Trailer.tailOf(file, size) : whole;
+            StoredFile file, long size, byte @Nullable [] end, FooterTurns turns, Function<Inspection, T> use) {
+        byte[] tail = end == null ? Trailer.tailOf(file, size) : end;
         byte[] all = file.etag() != null && tail.length == size ? tail : null;
         return turns.during(
                 scheduler,

@@ -2,6 +2,7 @@ package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -55,8 +56,8 @@ public final class RunWriter {
     }
 
     /** For several indexes of the same files, whose columns are then read together where they lie together. */
-    public Pass pass(List<ParquetSource> files, List<IndexSpec> indexes) {
-        return new Pass(files, indexes);
+    public Pass pass(List<ParquetSource> files, FooterPacks footers, List<IndexSpec> indexes) {
+        return new Pass(files, footers, indexes);
     }
 
     /** Its indexes are sorted one after the other, so it needs no more memory for sorting than one does. */
@@ -67,10 +68,12 @@ public final class RunWriter {
         private final SharedReads reads = new SharedReads(store.inner(), SortShare.Budget.OF_PROCESS);
         private final ParquetFiles shared = parquet.through(reads);
         private final List<ParquetSource> files;
+        private final FooterPacks footers;
         private final boolean several;
         private final List<IndexSpec> order;
 
-        private Pass(List<ParquetSource> files, List<IndexSpec> indexes) {
+        private Pass(List<ParquetSource> files, FooterPacks footers, List<IndexSpec> indexes) {
+            this.footers = footers;
             this.files = files;
             this.several = indexes.size() > 1;
             this.order = indexes.stream()
@@ -100,7 +103,7 @@ public final class RunWriter {
         }
 
         private ParquetReader open(ParquetSource file) {
-            ParquetReader reader = Objects.requireNonNullElseGet(opened.get(file), () -> shared.open(file));
+            ParquetReader reader = Objects.requireNonNullElseGet(opened.get(file), () -> shared.open(file, footers));
             if (several && file.footerLength() <= MOST_KEPT_FOOTER_BYTES / files.size()) {
                 opened.put(file, reader);
             }

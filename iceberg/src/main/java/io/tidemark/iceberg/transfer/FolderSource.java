@@ -48,7 +48,7 @@ final class FolderSource {
     }
 
     /** @param listed the data files at the source */
-    ForeignTable read(String source, List<String> listed) {
+    ForeignTable read(String tableId, String source, List<String> listed) {
         String folder = policy.check(source).replaceFirst("/?$", "/");
         List<String> locations = listed.stream().map(policy::check).distinct().toList();
 
@@ -57,9 +57,11 @@ final class FolderSource {
         logged.requireLive(
                 locations.stream().filter(file -> !file.startsWith(folder)).toList());
         logged.requireIcebergMetadata(locations);
-        List<Found> files = context.scheduler()
-                .map(
+        List<Found> files = context.parquet()
+                .inspectForBuilds(
+                        tableId,
                         locations,
+                        location -> location,
                         NewPartitions.parallelFooters(context, folder),
                         location -> new Found(
                                 location, context.parquet().outlineOf(location), PathValues.below(folder, location)));

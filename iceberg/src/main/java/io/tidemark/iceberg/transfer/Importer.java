@@ -84,6 +84,7 @@ public final class Importer {
     private TableState create(ImportRequest request, Caller caller) {
         Names.check("table", request.table());
         FreeName vacancy = server.vacancy(request.table(), caller);
+        String id = vacancy.newId(context.scheduler());
         FileRoom room = server.fileRoom();
         if (request.iceberg()) {
             if (request.upsert()) {
@@ -93,7 +94,7 @@ public final class Importer {
             List<String> files =
                     foreign.files().stream().map(ForeignTable.File::location).toList();
             room.require(files);
-            return room.during(FileRoom.weightOf(files), () -> create(request, vacancy, foreign));
+            return room.during(FileRoom.weightOf(files), () -> create(request, vacancy, id, foreign));
         }
         List<String> files = new NewPartitions(context, server, policy).filesAt(request.source());
         room.require(files);
@@ -102,16 +103,13 @@ public final class Importer {
                 () -> create(
                         request,
                         vacancy,
-                        read(request, () -> new FolderSource(context, policy).read(request.source(), files))));
+                        id,
+                        read(request, () -> new FolderSource(context, policy).read(id, request.source(), files))));
     }
 
-    private TableState create(ImportRequest request, FreeName vacancy, ForeignTable foreign) {
-        TableHeader plain = TableHeaders.of(
-                vacancy.newId(context.scheduler()),
-                request.table(),
-                foreign.schema(),
-                foreign.lastColumnId(),
-                request.properties());
+    private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {
+        TableHeader plain =
+                TableHeaders.of(id, request.table(), foreign.schema(), foreign.lastColumnId(), request.properties());
         String pathColumns = PathColumns.adding("", foreign.files().stream().map(ForeignTable.File::binding));
         TableHeader header = plain.withProperties(plain.properties()
                 .plusAll(foreign.properties())

@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
@@ -88,6 +89,36 @@ final class S3Reads {
             }
             fill(body, target, targetOffset, (int) (end - slice.offset()));
             return info(slice.location(), size, reply.eTag());
+        };
+    }
+
+    Optional<ObjectEnd> end(S3Address object, String location, int bytes) {
+        return outlastingThrottling(object, location, () -> {
+            try {
+                return client.getObject(
+                        get -> get.bucket(object.bucket()).key(object.key()).range("bytes=-" + bytes),
+                        asEnd(location, bytes));
+            } catch (S3Exception e) {
+                if (e.statusCode() == SERVICE_UNAVAILABLE) {
+                    throw e;
+                }
+                return Optional.empty();
+            }
+        });
+    }
+
+    private static ResponseTransformer<GetObjectResponse, Optional<ObjectEnd>> asEnd(String location, int most) {
+        return (reply, body) -> {
+            Matcher range = CONTENT_RANGE.matcher(String.valueOf(reply.contentRange()));
+            long size = range.matches() ? Long.parseLong(range.group(3)) : 0;
+            byte[] bytes = new byte[(int) Math.min(size, most)];
+            Slice end = new Slice(location, size - bytes.length, bytes.length);
+            // A store that does not know a range from the end may be sending the whole object.
+            if (size == 0 || Long.parseLong(range.group(1)) != end.offset()) {
+                body.abort();
+                return Optional.empty();
+            }
+            return Optional.of(new ObjectEnd(into(end, bytes, 0).transform(reply, body), bytes));
         };
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.store.s3;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
@@ -130,6 +131,12 @@ public final class S3Store implements ObjectStore {
                         return false;
                     }
                 });
+    }
+
+    @Override
+    public Optional<ObjectEnd> readEnd(String location, int bytes) {
+        S3Address object = readable(location);
+        return object.equals(object.asFolder()) ? Optional.empty() : reads.end(object, location, bytes);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.store.wrapper;
 
 import io.tidemark.store.Distance;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OldVersion;
@@ -97,6 +98,11 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public boolean copyWithin(ObjectInfo original, String location) {
         return around(RequestKind.UPLOAD, () -> holder(location).copyWithin(original, location), copied -> 0);
+    }
+
+    @Override
+    public Optional<ObjectEnd> readEnd(String location, int bytes) {
+        return around(RequestKind.READ, bytes, () -> holder(location).readEnd(location, bytes));
     }
 
     @Override

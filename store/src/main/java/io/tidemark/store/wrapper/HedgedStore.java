@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
@@ -72,6 +73,11 @@ public final class HedgedStore extends ForwardingStore {
     @Override
     public byte[] get(String location) {
         return hedge(LOG_SLOT.matcher(location).matches() ? forSlots : usualFor(location), () -> inner.get(location));
+    }
+
+    @Override
+    public Optional<ObjectEnd> readEnd(String location, int bytes) {
+        return hedge(usualFor(location), () -> inner.readEnd(location, bytes));
     }
 
     @Override

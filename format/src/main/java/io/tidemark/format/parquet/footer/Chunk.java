@@ -68,6 +68,20 @@ public record Chunk(
                 seal(metadata));
     }
 
+    /** The least that gives this chunk again. */
+    ColumnChunk essence() {
+        ColumnMetaData metadata =
+                new ColumnMetaData(leaf.physical().thrift(), List.of(), List.of(), codec, values, 0, length(), start);
+        if (seal != null) {
+            metadata.addToKey_value_metadata(
+                    new KeyValue(SEAL_KEY).setValue(HexFormat.of().toHexDigits(seal)));
+        }
+        return new ColumnChunk(0)
+                .setMeta_data(metadata)
+                .setOffset_index_offset(indexStart)
+                .setOffset_index_length(indexLength);
+    }
+
     private static boolean inside(long start, long length, long dataEnd) {
         return start >= Trailer.MAGIC_BYTES && length > 0 && length <= dataEnd - start;
     }

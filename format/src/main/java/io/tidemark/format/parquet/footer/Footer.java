@@ -54,6 +54,17 @@ public record Footer(
         }
     }
 
+    /** Metadata that gives this footer again, but for its geo note. It has none of the file's values. */
+    public FileMetaData essenceOf(FileMetaData whole) {
+        List<RowGroup> kept = groups.stream()
+                .map(group ->
+                        new RowGroup(group.chunks().stream().map(Chunk::essence).toList(), 0, group.rows()))
+                .toList();
+        return new FileMetaData(whole.getVersion(), whole.getSchema(), rows, kept)
+                .setCreated_by(whole.getCreated_by())
+                .setKey_value_metadata(LegacyCalendar.notesIn(whole));
+    }
+
     public long sizeInBytes() {
         return schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK)
                 + (geoNote == null ? 0 : geoNote.length());

@@ -24,6 +24,7 @@ final class LegacyCalendar {
     private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
     private static final String SPARK = "org.apache.spark.";
     private static final String HIVE_PROLEPTIC = "writer.date.proleptic";
+    private static final int LONGEST_TELLING_NOTE = 128;
     private static final Pattern RELEASE = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})");
     private static final Set<String> UTC = Set.of("UTC", "Etc/UTC", "GMT", "Z");
 
@@ -38,6 +39,16 @@ final class LegacyCalendar {
         legacyHive = notes.containsKey(HIVE_PROLEPTIC)
                 ? "false".equals(notes.get(HIVE_PROLEPTIC))
                 : "hive_schema".equals(metadata.getSchema().get(0).getName()) && isByParquetJava(metadata);
+    }
+
+    /** The notes that it goes by. Of a long one it needs only the name. */
+    static List<KeyValue> notesIn(FileMetaData metadata) {
+        return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
+                .filter(note -> note.getKey().startsWith(SPARK) || note.getKey().startsWith("writer."))
+                .map(note -> note.isSetValue() && note.getValue().length() > LONGEST_TELLING_NOTE
+                        ? new KeyValue(note.getKey())
+                        : note)
+                .toList();
     }
 
     private static boolean isByParquetJava(FileMetaData metadata) {

@@ -22,8 +22,8 @@ import org.apache.parquet.format.Util;
 public record Trailer(String location, long start, byte[] bytes) {
     static final int MAGIC_BYTES = 4;
     private static final int END_BYTES = Integer.BYTES + MAGIC_BYTES;
-    private static final int LEAST_FIRST_READ_BYTES = 32 << 10;
-    private static final int MOST_FIRST_READ_BYTES = 256 << 10;
+    public static final int LEAST_FIRST_READ_BYTES = 32 << 10;
+    public static final int MOST_FIRST_READ_BYTES = 256 << 10;
     /** A larger file has more row groups, and so a longer footer. */
     private static final int FILE_BYTES_PER_BYTE_READ = 4096;
 
