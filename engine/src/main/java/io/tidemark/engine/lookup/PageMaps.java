@@ -30,6 +30,7 @@ final class PageMaps {
     private static final Duration PAUSE_FOR_A_FILE_THAT_GOT_NONE = Duration.ofHours(1);
     private static final Duration PAUSE_AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final int FILES_AT_ONCE_PER_WORKER = 4;
+    private static final int REST_PER_LOOK = 4;
     private static final int FILES_PER_TURN = 1024;
 
     private record TriedKey(ParquetSource origin) implements CacheKey {}
@@ -38,6 +39,7 @@ final class PageMaps {
     private final Scheduler scheduler;
     private final TableSource source;
     private final StoredMaps stored;
+    private final MappingAllowance allowance = new MappingAllowance();
     private final AtomicBoolean busy = new AtomicBoolean();
 
     PageMaps(Readers readers, TableSource source) {
@@ -95,7 +97,7 @@ final class PageMaps {
         return ready;
     }
 
-    /** One file at a time, for half of the time. The busiest files are the likeliest to be asked for next, so it needs no queue. */
+    /** One file at a time, at a bounded rate. The busiest files are the likeliest to be asked for next, so it needs no queue. */
     private void startUnlessBusy(DataFile file, String location) {
         TriedKey tried = new TriedKey(file.source());
         if (busy.get()
@@ -111,15 +113,18 @@ final class PageMaps {
             long startNanos = scheduler.nanoTime();
             Duration pause = PAUSE_AFTER_A_FAILURE;
             try {
-                if (!stored.reload(file.source(), location)
-                        && !(make(file, location) && stored.reload(file.source(), location))) {
+                boolean found = stored.reload(file.source(), location);
+                boolean made = !found && make(file, location) && stored.reload(file.source(), location);
+                if (!found && !made) {
                     readers.cache().put(tried, startNanos, 0);
                 }
-                pause = Duration.ZERO;
+                pause = made
+                        ? allowance.pauseAfter(file.source().size(), scheduler.nanoTime())
+                        : scheduler.since(startNanos).multipliedBy(REST_PER_LOOK);
             } catch (TidemarkException e) {
                 LOG.debug("Reads go on without a map of {}", file.source().location(), e);
             } finally {
-                scheduler.after(pause.plus(scheduler.since(startNanos)), () -> busy.set(false));
+                scheduler.after(pause, () -> busy.set(false));
             }
         });
     }

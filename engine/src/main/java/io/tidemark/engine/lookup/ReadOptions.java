@@ -1,6 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns null for all of them
  * @param after an earlier answer's {@link Answer#nextPage}
  * @param addresses return each row's file id and position in place of its columns
+ * @param maxLag how far a lookup of the latest instant may be behind a followed table's source
  */
 public record ReadOptions(
         @Nullable Long at,
@@ -20,7 +22,8 @@ public record ReadOptions(
         @Nullable String after,
         boolean addresses,
         boolean explain,
-        Order order) {
+        Order order,
+        Duration maxLag) {
     /** The order of a lookup's rows. Each is the same whenever an instant is read. */
     public enum Order {
         /** The index's if it covers the lookup, and else by address. */
@@ -36,7 +39,8 @@ public record ReadOptions(
     }
 
     public static final long NO_LIMIT = Long.MAX_VALUE;
-    public static final ReadOptions LATEST = new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST);
+    public static final ReadOptions LATEST =
+            new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST, Duration.ZERO);
 
     public ReadOptions {
         if (limit < 0) {
@@ -51,31 +55,35 @@ public record ReadOptions(
     }
 
     public ReadOptions withAt(long instant) {
-        return new ReadOptions(instant, columns, limit, after, addresses, explain, order);
+        return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag);
     }
 
     public ReadOptions withColumns(List<String> names) {
-        return new ReadOptions(at, names, limit, after, addresses, explain, order);
+        return new ReadOptions(at, names, limit, after, addresses, explain, order, maxLag);
     }
 
     public ReadOptions withLimit(long rows) {
-        return new ReadOptions(at, columns, rows, after, addresses, explain, order);
+        return new ReadOptions(at, columns, rows, after, addresses, explain, order, maxLag);
     }
 
     public ReadOptions withAfter(String page) {
-        return new ReadOptions(at, columns, limit, page, addresses, explain, order);
+        return new ReadOptions(at, columns, limit, page, addresses, explain, order, maxLag);
     }
 
     public ReadOptions withAddresses() {
         return new ReadOptions(
-                at, columns, limit, after, true, explain, order == Order.CHEAPEST ? Order.ADDRESS : order);
+                at, columns, limit, after, true, explain, order == Order.CHEAPEST ? Order.ADDRESS : order, maxLag);
     }
 
     public ReadOptions withExplain() {
-        return new ReadOptions(at, columns, limit, after, addresses, true, order);
+        return new ReadOptions(at, columns, limit, after, addresses, true, order, maxLag);
+    }
+
+    public ReadOptions withMaxLag(Duration lag) {
+        return new ReadOptions(at, columns, limit, after, addresses, explain, order, lag);
     }
 
     public ReadOptions withOrder(Order chosen) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen, maxLag);
     }
 }

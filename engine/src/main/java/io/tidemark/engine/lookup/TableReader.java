@@ -3,6 +3,7 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadRoom;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.liveness.Address;
@@ -75,6 +76,7 @@ public final class TableReader {
     private final TimeUnits timeUnits;
     private final CacheWarmer warmth;
     private final PageMaps maps;
+    private final HeavyDebt heavyDebt;
     private final long smallRunRows;
     private final long mostTailKeys;
     private int rehearsedRows;
@@ -88,6 +90,8 @@ public final class TableReader {
         this.readers = Readers.of(context);
 
         this.source = source;
+        this.heavyDebt =
+                new HeavyDebt(context.scheduler(), source, context.settings().smallRunRows());
         this.maps = new PageMaps(readers, source);
         this.timeUnits = new TimeUnits(context);
         this.recovery = new Recovery(source);
@@ -234,7 +238,19 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
-        return begin(indexName, condition, files, options, this::checkUnits);
+        Answer answer = begin(indexName, condition, files, options, this::checkUnits);
+        if (!options.maxLag().isZero() && options.at() == null && options.after() == null) {
+            try {
+                var unused = answer.hasNext();
+            } catch (TidemarkException e) {
+                // The source may already have deleted the files of an earlier snapshot.
+                if (e.code() != ErrorCode.EXPIRED) {
+                    throw e;
+                }
+                return lookup(indexName, condition, files, options.withMaxLag(Duration.ZERO));
+            }
+        }
+        return answer;
     }
 
     private void checkUnits(TableState state, Question question) {
@@ -285,7 +301,8 @@ public final class TableReader {
                 options.after(),
                 true,
                 options.explain(),
-                ReadOptions.Order.CHEAPEST);
+                ReadOptions.Order.CHEAPEST,
+                options.maxLag());
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {
@@ -328,7 +345,7 @@ public final class TableReader {
         });
     }
 
-    private static Question question(
+    private Question question(
             TableState state,
             String indexName,
             Function<List<Column>, Condition> condition,
@@ -348,7 +365,8 @@ public final class TableReader {
                         && CoveredRows.possible(index, state.schema(), columns));
         boolean descending = options.order() == ReadOptions.Order.DESCENDING;
         int query = Objects.hash(state.id(), index.id(), ranges.fingerprint());
-        PageToken start = start(state, options, descending ? ~query : query, inIndexOrder);
+        PageToken start = start(
+                state, heavyDebt.avoidedBy(options, state, index.id()), descending ? ~query : query, inIndexOrder);
         return new Question(
                 index, ranges, start, columns, files == null ? _ -> true : files, files != null, descending);
     }
@@ -361,7 +379,8 @@ public final class TableReader {
             KeptFetches fetches,
             ReadRoom room,
             ReadTrace trace) {
-        TableView view = views.at(state, question.start().instant());
+        long instant = question.start().instant();
+        TableView view = views.at(heavyDebt.awaitPayment(state, question.index().id(), instant), instant);
         IndexSpec index = question.index();
         long after = place.lastAddress();
         if (place.lastKey() != null) {

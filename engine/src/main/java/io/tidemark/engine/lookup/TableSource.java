@@ -5,6 +5,7 @@ import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public interface TableSource {
 
     /** Returns once the instants that need this object have expired, if a followed table has rightly lost it. */
     default void explainLostFile(String location) {}
+
+    /** The oldest instant that is known to have all the commits which a followed table's source had acknowledged that long ago. */
+    default long oldestInstantWithin(Duration lag) {
+        return Long.MAX_VALUE;
+    }
 
     /** Compares an instant of a followed table with its source, and gives what that adds to a verification. */
     default UnaryOperator<Verification> compareWithSource(TableState state, long instant) {

@@ -99,8 +99,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 "explain");
         RowReply reply = new RowReply(exchange, scheduler);
         ReadTarget target = new ReadTarget(server, Paths.table(exchange));
-        ReadOptions options = lookupOptions(target, request);
         Duration maxLag = maxLag(request.integer("max_lag_ms", 0));
+        ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag);
         boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
             throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");

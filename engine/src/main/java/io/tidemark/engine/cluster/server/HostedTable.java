@@ -158,6 +158,11 @@ final class HostedTable implements TableSource {
         return source.verify(state, instant);
     }
 
+    @Override
+    public long oldestInstantWithin(Duration lag) {
+        return source.oldestInstantWithin(lag);
+    }
+
     TableReader reader() {
         return reader;
     }

@@ -19,9 +19,12 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +37,17 @@ public final class SourceView {
      */
     private static final Duration GAP_OF_CATCH_UPS = Sources.GAP_OF_LOOKS.plusMillis(2);
 
+    private static final int MOST_INSTANTS_REMEMBERED = 1024;
+
     private final Host host;
     private final HostedTable table;
     private final Scheduler scheduler;
     private final SharedRuns<Long> catchUps;
     /** When the last catching up that succeeded here began. */
     private volatile @Nullable Long caughtUpNanos;
+
+    /** The same for each of the last instants that it reached. */
+    private final NavigableMap<Long, Long> reachedNanos = new ConcurrentSkipListMap<>();
 
     SourceView(Host host, HostedTable table) {
         this.host = host;
@@ -74,6 +82,14 @@ public final class SourceView {
             // If it fails, a later read waits for one of its own, and gets the error.
             var unused = catchUps.next();
         }
+    }
+
+    long oldestInstantWithin(Duration lag) {
+        return reachedNanos.entrySet().stream()
+                .filter(reached -> scheduler.since(reached.getValue()).compareTo(lag) < 0)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** A retained instant that holds the rows of one of the source's snapshots. */
@@ -254,6 +270,10 @@ public final class SourceView {
         long startNanos = scheduler.nanoTime();
         long instant = ask(new FollowCommand.CatchUp());
         caughtUpNanos = startNanos;
+        reachedNanos.put(instant, startNanos);
+        if (reachedNanos.size() > MOST_INSTANTS_REMEMBERED) {
+            reachedNanos.pollFirstEntry();
+        }
         return instant;
     }
 

@@ -1,0 +1,93 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Spares each lookup a scan of the many files that a followed table's source has just rewritten or added. */
+final class HeavyDebt {
+    private static final int SMALL_RUNS_OF_ROWS = 4;
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+    private static final Duration LONGEST_WAIT_FOR_PROGRESS = Duration.ofSeconds(8);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
+    private record Sighting(long fileId, long nanos) {}
+
+    private final Scheduler scheduler;
+    private final TableSource source;
+    private final long mostRowsToScan;
+    /** By index id. */
+    private final Map<Long, Sighting> sightings = new ConcurrentHashMap<>();
+
+    HeavyDebt(Scheduler scheduler, TableSource source, long smallRunRows) {
+        this.scheduler = scheduler;
+        this.source = source;
+        this.mostRowsToScan = SMALL_RUNS_OF_ROWS * smallRunRows;
+    }
+
+    /** Pins a lookup of the latest instant to the last one before the debt, if its lag allows that. */
+    ReadOptions avoidedBy(ReadOptions options, TableState state, long indexId) {
+        if (options.maxLag().isZero()
+                || options.at() != null
+                || options.after() != null
+                || !(firstTooMany(state, indexId, state.instant()) instanceof DataFile file)) {
+            return options;
+        }
+        long before = file.addedAt() - 1;
+        boolean sameColumns = Objects.requireNonNull(state.following()).reuses().values().stream()
+                .allMatch(reuse -> reuse.noticedAt() <= before);
+        return sameColumns && before >= Math.max(state.horizon(), source.oldestInstantWithin(options.maxLag()))
+                ? options.withAt(before)
+                : options;
+    }
+
+    /** A state in which the workers have indexed most of it, unless they are not getting on. */
+    TableState awaitPayment(TableState first, long indexId, long instant) {
+        TableState state = first;
+        long startNanos = scheduler.nanoTime();
+        while (firstTooMany(state, indexId, instant) instanceof DataFile file
+                && source.readWorkers().count() > 0
+                && scheduler.since(firstSeen(indexId, file)).compareTo(LONGEST_WAIT_FOR_PROGRESS) < 0
+                && scheduler.since(startNanos).compareTo(LONGEST_WAIT) < 0) {
+            scheduler.sleep(CHECK_INTERVAL);
+            scheduler.betweenSteps();
+            TableState later = source.fresh();
+            if (later.horizon() > instant) {
+                break;
+            }
+            state = later;
+        }
+        return state;
+    }
+
+    private long firstSeen(long indexId, DataFile file) {
+        return sightings
+                .merge(
+                        indexId,
+                        new Sighting(file.id(), scheduler.nanoTime()),
+                        (old, now) -> now.fileId() > old.fileId() ? now : old)
+                .nanos();
+    }
+
+    /** The file with which the instant's debt, from the oldest on, becomes too much to scan. */
+    private @Nullable DataFile firstTooMany(TableState state, long indexId, long instant) {
+        if (state.following() == null) {
+            return null;
+        }
+        long rows = 0;
+        for (long id : state.index(indexId).coverage().debt()) {
+            if (state.file(id) instanceof DataFile file && file.visibleAt(instant)) {
+                rows += file.rows();
+                if (rows > mostRowsToScan) {
+                    return file;
+                }
+            }
+        }
+        return null;
+    }
+}
