@@ -8,6 +8,7 @@ import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param riders other builds that get their entries from the same pass. One that fails is left out of the result.
  * @param footerPacks where some of the files' footers may be
+ * @param byField whether covering entries may be stored by field
  */
 public record IndexFiles(
         IndexSpec index,
@@ -34,7 +36,8 @@ public record IndexFiles(
         Purpose purpose,
         Output output,
         @Since(Passes.FEATURE_LEVEL) @Nullable List<Rider> riders,
-        @Since(TakeIn.FEATURE_LEVEL) @Nullable List<String> footerPacks)
+        @Since(TakeIn.FEATURE_LEVEL) @Nullable List<String> footerPacks,
+        @Since(EntryShape.FEATURE_LEVEL) boolean byField)
         implements WritingTask<Shards> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexFiles.class);
 
@@ -56,8 +59,8 @@ public record IndexFiles(
     @Since(Passes.FEATURE_LEVEL)
     public record Rider(IndexSpec index, Purpose purpose, Output output) {}
 
-    public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output) {
-        this(index, files, purpose, output, null, null);
+    public IndexFiles(IndexSpec index, List<ParquetSource> files, Purpose purpose, Output output, boolean byField) {
+        this(index, files, purpose, output, null, null, byField);
     }
 
     @Override
@@ -97,7 +100,7 @@ public record IndexFiles(
             case SEGMENT, LATER_FILES -> RunUse.FINAL;
         };
         return new Shards(
-                pass.index(wanted.index, use, wanted.output.names(node, "run")),
+                pass.index(wanted.index, byField, use, wanted.output.names(node, "run")),
                 use == RunUse.FINAL ? null : node.pieces().url());
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
@@ -15,6 +16,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,7 @@ public final class IndexTasks {
         List<ParquetSource> sources = files.stream().map(DataFile::source).toList();
         CompletableFuture<Shards> writing = files.isEmpty()
                 ? CompletableFuture.completedFuture(new Shards(List.of()))
-                : job.run(new IndexFiles(index, sources, purpose, job.output()), group);
+                : job.run(new IndexFiles(index, sources, purpose, job.output(), byField(job)), group);
         return writing.thenApply(written -> runOf(files, written));
     }
 
@@ -48,13 +50,25 @@ public final class IndexTasks {
             RangeMerge range,
             List<String> keepers,
             List<InlineBytes> enclosures) {
-        return merge(job, group, new MergeRange(index.layout(), range, keepers, enclosures, job.output()));
+        return merge(
+                job,
+                group,
+                new MergeRange(index.layout(), range, keepers, enclosures, job.output(), null, shapeOf(job, index)));
     }
 
     public static CompletableFuture<List<Shard>> merge(Job job, TaskGroup group, MergeRange task) {
         return task.range().inputs().isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
                 : job.run(task, group).thenApply(Shards::list);
+    }
+
+    /** Whether the table's feature level lets covering entries be stored by field. */
+    public static boolean byField(Job job) {
+        return job.snapshot().header().level() >= EntryShape.FEATURE_LEVEL;
+    }
+
+    public static @Nullable EntryShape shapeOf(Job job, IndexSpec index) {
+        return EntryShape.of(index, byField(job));
     }
 
     public static long coveredRows(List<Run> runs) {

@@ -6,6 +6,7 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Clipping;
 import io.tidemark.format.run.Cut;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.RunMerger;
 import io.tidemark.store.Slice;
@@ -28,7 +29,8 @@ public record MergeClippings(
         @Nullable Cut to,
         List<ClipPieces.Part> parts,
         Output output,
-        @Since(MergeReceipts.FEATURE_LEVEL) @Nullable String receipt)
+        @Since(MergeReceipts.FEATURE_LEVEL) @Nullable String receipt,
+        @Since(EntryShape.FEATURE_LEVEL) @Nullable EntryShape shape)
         implements WritingTask<Shards> {
     private static final int PARALLEL_READS = 32;
 
@@ -44,8 +46,9 @@ public record MergeClippings(
                 .merge(
                         node,
                         keepers,
-                        (store, prefetch) -> new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache())
-                                .merge(layout, from, to, clippings, output.names(node, "run"))));
+                        (store, prefetch) ->
+                                new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache(), shape)
+                                        .merge(layout, from, to, clippings, output.names(node, "run"))));
         if (receipt != null) {
             MergeReceipts.leave(node, receipt, merged);
         }

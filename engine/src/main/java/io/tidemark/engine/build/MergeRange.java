@@ -5,6 +5,7 @@ import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Prefetch;
 import io.tidemark.format.run.RangeMerge;
@@ -31,13 +32,14 @@ public record MergeRange(
         List<String> keepers,
         List<InlineBytes> enclosures,
         Output output,
-        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Slice leftOut)
+        @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Slice leftOut,
+        @Since(EntryShape.FEATURE_LEVEL) @Nullable EntryShape shape)
         implements WritingTask<Shards> {
     private record MaskKey(Slice origin) implements CacheKey {}
 
     public MergeRange(
             Layout layout, RangeMerge range, List<String> keepers, List<InlineBytes> enclosures, Output output) {
-        this(layout, range, keepers, enclosures, output, null);
+        this(layout, range, keepers, enclosures, output, null, null);
     }
 
     @Override
@@ -60,7 +62,7 @@ public record MergeRange(
     }
 
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {
-        RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache());
+        RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache(), shape);
         RowMask mask = leftOut instanceof Slice stored
                 ? node.cache()
                         .get(

@@ -191,7 +191,8 @@ final class Passes {
                     riders.isEmpty()
                             ? null
                             : riders.stream().map(rider -> rider.wish).toList(),
-                    footerPacks.isEmpty() ? null : footerPacks);
+                    footerPacks.isEmpty() ? null : footerPacks,
+                    IndexTasks.byField(job));
         }
 
         private Segment.Piece pieceOf(List<DataFile> files, Shards written) {

@@ -142,7 +142,8 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
                             MergePlan.to(cuts, range),
                             parts,
                             job.output(),
-                            receipts == null ? null : receipts.locationOf(range)),
+                            receipts == null ? null : receipts.locationOf(range),
+                            IndexTasks.shapeOf(job, index)),
                     group);
             noLongerNeeded.whenComplete((_, _) -> task.cancel(false));
             return task.thenApply(Shards::list);

@@ -1,5 +1,6 @@
 package io.tidemark.engine.compaction;
 
+import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.Shards;
@@ -7,6 +8,7 @@ import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
+import io.tidemark.format.run.EntryShape;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.Schema;
@@ -19,7 +21,12 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Writes the surviving rows of some files as one, with its index entries, as any writer would. */
-public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile> files, Output output)
+public record CompactFiles(
+        Schema schema,
+        List<IndexSpec> indexes,
+        List<DataFile> files,
+        Output output,
+        @Since(EntryShape.FEATURE_LEVEL) boolean byField)
         implements WritingTask<Part> {
     private static final int PARALLEL_INDEXES = 3;
 
@@ -35,7 +42,11 @@ public record CompactFiles(Schema schema, List<IndexSpec> indexes, List<DataFile
                             indexes,
                             PARALLEL_INDEXES,
                             index -> new IndexFiles(
-                                            index, List.of(written.get()), IndexFiles.Purpose.LATER_FILES, output)
+                                            index,
+                                            List.of(written.get()),
+                                            IndexFiles.Purpose.LATER_FILES,
+                                            output,
+                                            byField)
                                     .run(node));
             for (int i = 0; i < indexes.size(); i++) {
                 entries.put(indexes.get(i).id(), shards.get(i).list());

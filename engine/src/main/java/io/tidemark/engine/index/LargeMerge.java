@@ -39,7 +39,8 @@ record LargeMerge(Term term, IndexSpec index, long id) {
                                                 List.of(),
                                                 List.of(),
                                                 job.output(),
-                                                mask))
+                                                mask,
+                                                IndexTasks.shapeOf(job, index)))
                                 .thenCompose(shards -> job.record(new MergeAdvanced(index.id(), id, range, shards))))
                         .toList());
             }

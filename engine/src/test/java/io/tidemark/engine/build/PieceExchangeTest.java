@@ -54,7 +54,8 @@ class PieceExchangeTest {
     private final AtomicInteger calls = new AtomicInteger();
     private final NodeContext keeper = worker("keeper", new CountingStore(store), request -> request);
     private final ParquetSource file = file();
-    private final Shards piece = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT).run(keeper);
+    private final Shards piece =
+            new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE, OUTPUT, false).run(keeper);
 
     @AfterEach
     void stop() {
@@ -141,7 +142,7 @@ class PieceExchangeTest {
         List<Run> pieces = new ArrayList<>();
         Map<String, String> keepers = new HashMap<>();
         for (int i = 0; i < 5; i++) {
-            List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT)
+            List<Shard> shards = new IndexFiles(INDEX, List.of(file), IndexFiles.Purpose.PIECE_OF_MANY, OUTPUT, false)
                     .run(keeper)
                     .list();
             pieces.add(new Run(new long[] {i}, new int[] {ROWS}, shards));
@@ -154,7 +155,7 @@ class PieceExchangeTest {
         NodeContext merger = worker("merger", mergersStore, request -> PieceExchange.answer(keeper, request));
 
         Shards merged = new MergeClippings(
-                        Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT, null)
+                        Layout.HASH, cuts.get(6), cuts.get(7), List.of(clipped.part(1)), OUTPUT, null, null)
                 .run(merger);
 
         assertThat(calls).hasValue(1);

@@ -323,7 +323,7 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                     .toList();
             Layout layout = index.spec().layout();
             List<Shard> shards = MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
-                    .flatMap(range -> new RunMerger(store, Prefetch.NONE, scheduler, context.cache())
+                    .flatMap(range -> new RunMerger(store, Prefetch.NONE, scheduler, context.cache(), null)
                             .merge(layout, range, this::newLocation).stream())
                     .toList();
             apply(new RunsMerged(

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts any number of rows into shards. What overflows its buffer goes through the store and is merged. */
 final class ExternalSort {
@@ -26,13 +27,27 @@ final class ExternalSort {
     private final Scheduler scheduler;
     private final RunLimits limits;
     private final SortShare.Budget budget;
-    private final ObjectPool<Layout, Spare> sorters = new ObjectPool<>();
+    private final ObjectPool<Layout, Spare> sorters;
 
     ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits, SortShare.Budget budget) {
+        this(store, scheduler, limits, budget, new ObjectPool<>());
+    }
+
+    private ExternalSort(
+            KeptPieces store,
+            Scheduler scheduler,
+            RunLimits limits,
+            SortShare.Budget budget,
+            ObjectPool<Layout, Spare> sorters) {
+        this.sorters = sorters;
         this.budget = budget;
         this.store = store;
         this.scheduler = scheduler;
         this.limits = limits;
+    }
+
+    ExternalSort storing(@Nullable EntryShape shape) {
+        return new ExternalSort(store, scheduler, limits.with(shape), budget, sorters);
     }
 
     List<Shard> sort(Layout layout, List<FileKeys> files, RunUse use, Supplier<String> newLocation) {

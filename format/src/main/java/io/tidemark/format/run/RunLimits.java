@@ -1,5 +1,7 @@
 package io.tidemark.format.run;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The sizes that bound memory. Tests shrink them, to reach every boundary with few rows.
  *
@@ -8,10 +10,31 @@ package io.tidemark.format.run;
  * @param blockEntries of the sorted layout; a hash block holds half as many
  * @param wholeShardBytes up to this size a shard is read and cached in one piece
  * @param writeBytes for one write to the store
+ * @param shape set if entries are to be stored by field
  */
 record RunLimits(
-        long sortBytes, int mergeReadBytes, int blockEntries, int shardBlocks, int wholeShardBytes, int writeBytes) {
+        long sortBytes,
+        int mergeReadBytes,
+        int blockEntries,
+        int shardBlocks,
+        int wholeShardBytes,
+        int writeBytes,
+        @Nullable EntryShape shape) {
     static final RunLimits DEFAULT = new RunLimits(400L << 20, 64 << 20, Block.MAX_ENTRIES, 16_384, 512 << 10, 1 << 20);
+
+    RunLimits(
+            long sortBytes,
+            int mergeReadBytes,
+            int blockEntries,
+            int shardBlocks,
+            int wholeShardBytes,
+            int writeBytes) {
+        this(sortBytes, mergeReadBytes, blockEntries, shardBlocks, wholeShardBytes, writeBytes, null);
+    }
+
+    RunLimits with(@Nullable EntryShape fields) {
+        return new RunLimits(sortBytes, mergeReadBytes, blockEntries, shardBlocks, wholeShardBytes, writeBytes, fields);
+    }
 
     /** A merge reads only a few blocks of each such piece, and wastes one on average. Each write becomes a file on the worker's disk. */
     RunLimits forLargeBackfill() {
@@ -21,6 +44,7 @@ record RunLimits(
                 Math.max(2, blockEntries / 4),
                 2 * shardBlocks,
                 wholeShardBytes,
-                8 * writeBytes);
+                8 * writeBytes,
+                shape);
     }
 }

@@ -40,8 +40,10 @@ public final class RunMerger {
     private final ReadCache cache;
     private final RunLimits limits;
 
-    public RunMerger(ObjectStore store, Prefetch prefetch, Scheduler scheduler, ReadCache cache) {
-        this(new KeptPieces(store, 0), prefetch, scheduler, cache, RunLimits.DEFAULT);
+    /** @param shape set if the merged entries are to be stored by field */
+    public RunMerger(
+            ObjectStore store, Prefetch prefetch, Scheduler scheduler, ReadCache cache, @Nullable EntryShape shape) {
+        this(new KeptPieces(store, 0), prefetch, scheduler, cache, RunLimits.DEFAULT.with(shape));
     }
 
     RunMerger(KeptPieces store, Prefetch prefetch, Scheduler scheduler, ReadCache cache, RunLimits limits) {

@@ -1,8 +1,6 @@
 package io.tidemark.format.run;
 
-import com.github.luben.zstd.Zstd;
 import io.tidemark.format.key.KeyHash;
-import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,7 +22,7 @@ final class SortedBlock extends Block {
         long[] suffixLengths = {};
         long[] entriesLessOne = {};
         long[] gaps = {};
-        byte[] suffixes = {};
+        final Suffixes suffixes = new Suffixes();
     }
 
     SortedBlock() {
@@ -49,16 +47,25 @@ final class SortedBlock extends Block {
 
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
-        keys = Objects.checkIndex((int) Bits.getLong(bytes, start) & 0xFFFF, entries + 1);
+        int head = (int) Bits.getLong(bytes, start) & 0xFFFF;
+        boolean byField = (head & SortedEncoder.BY_FIELD) != 0;
+        keys = Objects.checkIndex(head & ~SortedEncoder.BY_FIELD, entries + 1);
         size = entries;
         walkedKey = 0;
         reserve();
-        int at = Bits.readStream(bytes, start + Short.BYTES, streams.sharedLengths, 0, keys);
-        at = Bits.readStream(bytes, at, streams.suffixLengths, 0, keys);
+        int at = start + Short.BYTES;
+        if (!byField) {
+            at = Bits.readStream(bytes, at, streams.sharedLengths, 0, keys);
+            at = Bits.readStream(bytes, at, streams.suffixLengths, 0, keys);
+        }
         at = Bits.readStream(bytes, at, streams.entriesLessOne, 0, keys);
         at = Bits.readStream(bytes, at, streams.gaps, 0, size);
         decodeOrdinals(streams.entriesLessOne, streams.gaps);
-        decodeKeys(bytes, at, streams.sharedLengths, streams.suffixLengths);
+        if (byField) {
+            decodeFields(bytes, at);
+        } else {
+            decodeKeys(bytes, at, streams.sharedLengths, streams.suffixLengths);
+        }
     }
 
     private void reserve() {
@@ -101,49 +108,25 @@ final class SortedBlock extends Block {
     }
 
     private void decodeKeys(byte[] bytes, int start, long[] sharedLengths, long[] suffixLengths) {
-        long total = 0;
-        long suffixBytes = 0;
-        for (int key = 0; key < keys; key++) {
-            total += sharedLengths[key] + suffixLengths[key];
-            suffixBytes += suffixLengths[key];
-        }
-        if (total > (keys > 1 ? SortedEncoder.MAX_KEY_BYTES_PER_BLOCK : suffixBytes)) {
-            throw new IllegalArgumentException("its keys take " + total + " bytes");
-        }
-        int zstdLength = (int) Bits.getLong(bytes, start);
-        int at = start + Integer.BYTES;
-        Objects.checkFromIndexSize(at, zstdLength == 0 ? suffixBytes : zstdLength, bytes.length);
-        byte[] suffixes = bytes;
-        if (zstdLength != 0) {
-            suffixes = decompress(bytes, at, zstdLength, Math.toIntExact(suffixBytes));
-            at = 0;
-        }
-        if (keyBytes.length < total + PaddedBytes.PADDING) {
-            keyBytes = new byte[(int) (total + total / 4) + PaddedBytes.PADDING];
-        }
-        int previous = 0;
-        int end = 0;
-        for (int key = 0; key < keys; key++) {
-            int shared = (int) sharedLengths[key];
-            int suffix = (int) suffixLengths[key];
-            PaddedBytes.copy(keyBytes, previous, keyBytes, end, shared);
-            PaddedBytes.copy(suffixes, at, keyBytes, end + shared, suffix);
-            at += suffix;
-            previous = end;
-            end += shared + suffix;
-            keyOffsets[key + 1] = end;
-        }
+        reserveKeyBytes(Suffixes.wholeBytes(bytes, start, sharedLengths, suffixLengths, keys));
+        streams.suffixes.read(bytes, start, sharedLengths, suffixLengths, keys, keyBytes, keyOffsets);
     }
 
-    private byte[] decompress(byte[] bytes, int start, int frameLength, int length) {
-        if (Zstd.getFrameContentSize(bytes, start, frameLength) != length) {
-            throw new IllegalArgumentException("its compressed keys have the wrong length");
+    private void decodeFields(byte[] bytes, int start) {
+        long[] firstOrdinals = streams.gaps;
+        for (int key = 0; key < keys; key++) {
+            firstOrdinals[key] = ordinals[firstEntries[key]];
         }
-        if (streams.suffixes.length - PaddedBytes.PADDING < length) {
-            streams.suffixes = new byte[Math.addExact(length, PaddedBytes.PADDING)];
+        FieldCodec fields = FieldCodec.take();
+        reserveKeyBytes(SortedEncoder.checkedKeyBytes(fields.read(bytes, start, firstOrdinals, keys), keys));
+        fields.join(keys, keyBytes, keyOffsets);
+        fields.giveBack();
+    }
+
+    private void reserveKeyBytes(int total) {
+        if (keyBytes.length - PaddedBytes.PADDING < total) {
+            keyBytes = new byte[total + total / 4 + PaddedBytes.PADDING];
         }
-        Codecs.decompressZstd(bytes, start, frameLength, streams.suffixes, length);
-        return streams.suffixes;
     }
 
     @Override

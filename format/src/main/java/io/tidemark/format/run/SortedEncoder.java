@@ -1,8 +1,8 @@
 package io.tidemark.format.run;
 
-import io.tidemark.format.parquet.page.Codecs;
 import io.tidemark.format.sort.PaddedBytes;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts ordered keys and their ordinals into blocks. A key is stored once in a block, without the prefix that it shares
@@ -11,20 +11,26 @@ import java.util.Arrays;
  * <pre>
  * block = keys:u16le sharedLengths:stream suffixLengths:stream entriesLessOne:stream ordinalGaps:stream
  *         zstdLength:u32le suffixes zero:16    (zstdLength is 0 if the suffixes are plain; see {@link Bits})
+ *       | (keys + 8000 hex):u16le entriesLessOne:stream ordinalGaps:stream fields zero:16    (see {@link FieldCodec})
  * </pre>
  */
 final class SortedEncoder implements BlockEncoder {
-    static final int MAX_KEY_BYTES_PER_BLOCK = 32 * 1024;
+    static final int BY_FIELD = 0x8000;
+
+    private static final int MAX_KEY_BYTES_PER_BLOCK = 32 * 1024;
+    // Each field has some bytes of its own in a block, which more keys share.
+    private static final int MAX_KEY_BYTES_BY_FIELD = 64 * 1024;
 
     // Below this, the ordinals outweigh the keys, and compression costs more time than it saves space.
     private static final int COMPRESS_FROM_BYTES_PER_ENTRY = 4;
-    private static final int COMPRESS_FROM_BYTES = 512;
-    private static final int ZSTD_LEVEL = 1;
 
     private final BlockSink sink;
     private final int mostEntries;
     private int blockEntries;
     private final boolean compress;
+    private final @Nullable EntryShape shape;
+    private final int mostKeyBytes;
+    private FieldCodec.Trials trials = new FieldCodec.Trials();
 
     // The present key is read where the caller has it, since a copy would stall the comparison that follows.
     private byte[] keySource = {};
@@ -43,7 +49,8 @@ final class SortedEncoder implements BlockEncoder {
     private int suffixBytes;
     private long[] gaps = {};
     private int size;
-    private byte[] frame = {};
+    private final Suffixes stored = new Suffixes();
+    private int[] keyEnds = {};
     private byte[] bytes = {};
 
     SortedEncoder(BlockSink sink, RunLimits limits, boolean compress) {
@@ -51,6 +58,16 @@ final class SortedEncoder implements BlockEncoder {
         this.mostEntries = limits.blockEntries();
         this.blockEntries = mostEntries;
         this.compress = compress;
+        this.shape = limits.shape();
+        this.mostKeyBytes = shape == null ? MAX_KEY_BYTES_PER_BLOCK : MAX_KEY_BYTES_BY_FIELD;
+    }
+
+    /** Throws if no block has that many. */
+    static int checkedKeyBytes(long total, int keys) {
+        if (total < 0 || (keys > 1 && total > MAX_KEY_BYTES_BY_FIELD)) {
+            throw new IllegalArgumentException("its keys take " + total + " bytes");
+        }
+        return Math.toIntExact(total);
     }
 
     /**
@@ -65,7 +82,7 @@ final class SortedEncoder implements BlockEncoder {
         if (shared == length && length == keyLength) {
             return;
         }
-        if (size == blockEntries || keyBytes + length > MAX_KEY_BYTES_PER_BLOCK) {
+        if (size == blockEntries || keyBytes + length > mostKeyBytes) {
             flush();
         }
         // Storing a reference costs the collector's barrier.
@@ -78,7 +95,7 @@ final class SortedEncoder implements BlockEncoder {
             floor = cutAtKey(firstEver ? length : shared + 1, 0);
             shared = 0;
         }
-        storeKey(shared);
+        storeKey(shape == null ? shared : 0);
     }
 
     /** Copies the present key, so that the caller may reuse the bytes that it came from. */
@@ -152,13 +169,17 @@ final class SortedEncoder implements BlockEncoder {
     public void finish() {
         flush();
         keyLength = -1;
+        trials = new FieldCodec.Trials();
     }
 
     private void flush() {
         if (size == 0) {
             return;
         }
-        int bound = 3 * Bits.maxStreamBytes(keys) + Bits.maxStreamBytes(size) + suffixBytes + 2 * PaddedBytes.PADDING;
+        int bound = 3 * Bits.maxStreamBytes(keys)
+                + Bits.maxStreamBytes(size)
+                + (shape == null ? suffixBytes : FieldCodec.maxBytes(shape, keys, suffixBytes))
+                + 2 * PaddedBytes.PADDING;
         if (bytes.length < bound) {
             bytes = new byte[bound + bound / 4];
         }
@@ -166,11 +187,7 @@ final class SortedEncoder implements BlockEncoder {
         for (int i = 0; i < keys; i++) {
             entriesLessOne[i] = (i + 1 < keys ? firstEntries[i + 1] : size) - firstEntries[i] - 1;
         }
-        Bits.putLong(bytes, 0, keys);
-        int at = Bits.writeStream(sharedLengths, 0, keys, bytes, Short.BYTES);
-        at = Bits.writeStream(suffixLengths, 0, keys, bytes, at);
-        at = Bits.writeStream(entriesLessOne, 0, keys, bytes, at);
-        at = writeSuffixes(Bits.writeStream(gaps, 0, size, bytes, at));
+        int at = shape == null ? writeWhole(entriesLessOne) : writeByField(shape, entriesLessOne);
         Arrays.fill(bytes, at, at + PaddedBytes.PADDING, (byte) 0);
         sink.accept(bytes, at + PaddedBytes.PADDING, size, floor, cutAtKey(keyLength, previousOrdinal));
         size = 0;
@@ -185,21 +202,33 @@ final class SortedEncoder implements BlockEncoder {
         blockEntries = 1 + (int) (share * mostEntries);
     }
 
-    private int writeSuffixes(int start) {
-        int at = start + Integer.BYTES;
-        if (compress && suffixBytes >= Math.max(COMPRESS_FROM_BYTES, COMPRESS_FROM_BYTES_PER_ENTRY * size)) {
-            if (frame.length < Codecs.zstdBound(suffixBytes)) {
-                frame = new byte[Codecs.zstdBound(suffixes.length)];
-            }
-            int length = Codecs.compressZstd(ZSTD_LEVEL, suffixes, suffixBytes, frame);
-            if (length < suffixBytes) {
-                Bits.putLong(bytes, start, length);
-                System.arraycopy(frame, 0, bytes, at, length);
-                return at + length;
-            }
+    private int writeWhole(long[] entriesLessOne) {
+        Bits.putLong(bytes, 0, keys);
+        int at = Bits.writeStream(sharedLengths, 0, keys, bytes, Short.BYTES);
+        at = writeOrdinals(entriesLessOne, Bits.writeStream(suffixLengths, 0, keys, bytes, at));
+        return stored.write(
+                suffixes, suffixBytes, compress && suffixBytes >= COMPRESS_FROM_BYTES_PER_ENTRY * size, bytes, at);
+    }
+
+    private int writeByField(EntryShape fields, long[] entriesLessOne) {
+        Bits.putLong(bytes, 0, keys | BY_FIELD);
+        int at = writeOrdinals(entriesLessOne, Short.BYTES);
+        if (keyEnds.length < keys) {
+            keyEnds = new int[sharedLengths.length];
         }
-        Bits.putLong(bytes, start, 0);
-        System.arraycopy(suffixes, 0, bytes, at, suffixBytes);
-        return at + suffixBytes;
+        long[] firstOrdinals = sharedLengths;
+        for (int key = 0, entry = 0, end = 0; key < keys; entry += 1 + (int) entriesLessOne[key++]) {
+            end += (int) suffixLengths[key];
+            keyEnds[key] = end;
+            firstOrdinals[key] = gaps[entry];
+        }
+        FieldCodec codec = FieldCodec.take();
+        at = codec.write(fields, suffixes, keyEnds, firstOrdinals, keys, compress ? trials : null, bytes, at);
+        codec.giveBack();
+        return at;
+    }
+
+    private int writeOrdinals(long[] entriesLessOne, int start) {
+        return Bits.writeStream(gaps, 0, size, bytes, Bits.writeStream(entriesLessOne, 0, keys, bytes, start));
     }
 }

@@ -110,7 +110,11 @@ final class RunFixture implements AutoCloseable {
 
     /** In memory, and stored in the middle of a larger object. */
     Run build(List<byte[]> keys) {
-        RunBuilder builder = new RunBuilder(layout, limits);
+        return build(keys, limits);
+    }
+
+    Run build(List<byte[]> keys, RunLimits itsLimits) {
+        RunBuilder builder = new RunBuilder(layout, itsLimits);
         builder.add(batch(keys.subList(0, keys.size() / 2)));
         builder.add(batch(keys.subList(keys.size() / 2, keys.size())));
         EncodedShard shard = builder.finish();

@@ -115,7 +115,7 @@ class RunPatchTest {
     }
 
     private List<List<Shard>> merge(Layout layout, List<RangeMerge> ranges) {
-        RunMerger merger = new RunMerger(store, Prefetch.NONE, scheduler, cache);
+        RunMerger merger = new RunMerger(store, Prefetch.NONE, scheduler, cache, null);
         return ranges.stream()
                 .map(range -> merger.merge(layout, range, scheduler::uniqueName))
                 .toList();

@@ -140,7 +140,11 @@ class RunPropertyTest {
                 2 + random.nextInt(2 << random.nextInt(9)),
                 2 + random.nextInt(50),
                 random.nextInt(2000),
-                200 << random.nextInt(8));
+                200 << random.nextInt(8),
+                random.nextBoolean()
+                        ? null
+                        : new EntryShape(
+                                random.ints(random.nextInt(4), 0, 6).boxed().toList()));
     }
 
     private static Run newRun(RunFixture fixture, Layout layout, KeyShape shape, Random random) {

@@ -52,7 +52,7 @@ public final class SmallRunBenchmark {
             int first = merge * RUNS_PER_MERGE % COMMITS;
             RangeMerge all = MergePlan.ranges(runs.subList(first, first + RUNS_PER_MERGE), List.of())
                     .get(0);
-            new RunMerger(store, Prefetch.NONE, scheduler, new ReadCache(scheduler, 1 << 24))
+            new RunMerger(store, Prefetch.NONE, scheduler, new ReadCache(scheduler, 1 << 24), null)
                     .merge(layout, all, () -> "merged");
             store.delete(List.of("merged"));
         });

@@ -1,0 +1,245 @@
+package io.tidemark.format.run;
+
+import io.tidemark.core.ObjectPool;
+import io.tidemark.format.sort.PaddedBytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a block's keys field by field, each in the form that suits its values there. Not safe to share. See
+ * journal/covering-entries-by-field.md.
+ *
+ * <pre>
+ * fields = count:u16 field*
+ * field  = 00 sharedLengths:stream suffixLengths:stream zstdLength:u32 suffixes    as whole keys are
+ *        | 01 distinct:u16 ids:numbers field                                       its distinct values, as they first occur
+ *        | 02 words                                                                see {@link WordCodec}
+ * </pre>
+ */
+final class FieldCodec {
+    private static final ObjectPool<Boolean, FieldCodec> SPARES = new ObjectPool<>();
+
+    private static final int TEXT = 0;
+    private static final int DICTIONARY = 1;
+    private static final int WORDS = 2;
+    private static final int LEAST_VALUES_FOR_WORDS = 24;
+
+    /** Text costs ten times what words do, so it is tried on few blocks, and must be clearly smaller. */
+    private static final int BLOCKS_PER_TRIAL = 64;
+
+    private static final double WORTHWHILE_SHARE = 0.9;
+
+    private final NumberCodec numbers = new NumberCodec();
+    private final WordCodec words = new WordCodec(numbers);
+    private final DistinctValues distinct = new DistinctValues();
+    private final Suffixes suffixes = new Suffixes();
+    private final long[] sharedLengths = new long[Block.MAX_ENTRIES];
+    private final long[] suffixLengths = new long[Block.MAX_ENTRIES];
+    private final long[] ids = new long[Block.MAX_ENTRIES];
+    private final FieldValues field = new FieldValues();
+    private final FieldValues own = new FieldValues();
+    private final List<FieldValues> decoded = new ArrayList<>();
+
+    /** What a writer remembers from block to block. */
+    static final class Trials {
+        private final BitSet wonByText = new BitSet();
+        private int blocks;
+    }
+
+    private FieldCodec() {}
+
+    /** Its buffers are large beside a lookup's other needs, so they are used again. */
+    static FieldCodec take() {
+        return SPARES.take(true, FieldCodec::new);
+    }
+
+    void giveBack() {
+        SPARES.giveBack(true, this);
+    }
+
+    static int maxBytes(EntryShape shape, int keys, int keyBytes) {
+        return keyBytes + (shape.widths().size() + 1) * (3 * NumberCodec.maxBytes(keys) + WordCodec.maxOverhead(keys));
+    }
+
+    /**
+     * Returns the position after them.
+     *
+     * @param ends of each key in the {@link PaddedBytes}, which have no gaps
+     * @param rows each key's first ordinal
+     * @param trials null if nothing is to be compressed
+     */
+    int write(
+            EntryShape shape,
+            byte[] bytes,
+            int[] ends,
+            long[] rows,
+            int keys,
+            @Nullable Trials trials,
+            byte[] target,
+            int start) {
+        int fields = shape.widths().size() + 1;
+        Bits.putLong(target, start, fields);
+        int at = start + Short.BYTES;
+        field.resize(keys).bytes = bytes;
+        field.starts[0] = 0;
+        System.arraycopy(ends, 0, field.starts, 1, keys - 1);
+        Arrays.fill(field.lengths, 0, keys, 0);
+        for (int place = 0; place < fields; place++) {
+            advance(place == fields - 1 ? Integer.MAX_VALUE : shape.widths().get(place), ends);
+            if (distinct.find(field, ids)) {
+                target[at] = DICTIONARY;
+                Bits.putLong(target, at + 1, distinct.values.count);
+                at = numbers.write(ids, keys, target, at + 1 + Short.BYTES);
+                at = writeValues(distinct.values, null, trials, place, target, at);
+            } else {
+                at = writeValues(field, rows, trials, place, target, at);
+            }
+        }
+        if (trials != null) {
+            trials.blocks++;
+        }
+        return at;
+    }
+
+    /** Returns the keys' bytes in all, for {@link #join}. */
+    int read(byte[] source, int start, long[] rows, int keys) {
+        int fields = (int) Bits.getLong(source, start) & 0xFFFF;
+        while (decoded.size() < fields) {
+            decoded.add(new FieldValues());
+        }
+        decoded.subList(fields, decoded.size()).clear();
+        int at = start + Short.BYTES;
+        int total = 0;
+        for (FieldValues values : decoded) {
+            values.resize(keys);
+            at = source[at] == DICTIONARY
+                    ? readDictionary(source, at + 1, values)
+                    : readValues(source, at, rows, values);
+            total = Math.addExact(total, values.totalLength());
+        }
+        return total;
+    }
+
+    /** Key {@code i} becomes {@code target[offsets[i], offsets[i + 1])}, which must be padded. */
+    void join(int keys, byte[] target, int[] offsets) {
+        FieldValues[] fields = decoded.toArray(FieldValues[]::new);
+        int end = 0;
+        for (int key = 0; key < keys; key++) {
+            for (FieldValues values : fields) {
+                PaddedBytes.copy(values.bytes, values.starts[key], target, end, values.lengths[key]);
+                end += values.lengths[key];
+            }
+            offsets[key + 1] = end;
+        }
+    }
+
+    /** Moves on to the next field, which ends with its key at the latest. */
+    private void advance(int width, int[] keyEnds) {
+        int[] starts = field.starts;
+        int[] lengths = field.lengths;
+        for (int i = 0; i < field.count; i++) {
+            starts[i] += lengths[i];
+            lengths[i] = keyEnds[i] - starts[i];
+        }
+        if (width == EntryShape.TERMINATED) {
+            endAfterZero(field.bytes, starts, lengths, field.count);
+        } else if (width < Integer.MAX_VALUE) {
+            for (int i = 0; i < field.count; i++) {
+                lengths[i] = Math.min(lengths[i], field.bytes[starts[i]] == 0 ? 1 : width);
+            }
+        }
+    }
+
+    private static void endAfterZero(byte[] bytes, int[] starts, int[] lengths, int count) {
+        for (int i = 0; i < count; i++) {
+            int passed = 0;
+            long zeros;
+            do {
+                long word = Bits.getLong(bytes, starts[i] + passed);
+                // The lowest bit of this that is set lies in the first byte that is zero.
+                zeros = (word - 0x0101010101010101L) & ~word & 0x8080808080808080L;
+                passed += Long.numberOfTrailingZeros(zeros) >>> 3;
+            } while (zeros == 0 && passed < lengths[i]);
+            lengths[i] = Math.min(lengths[i], passed + 1);
+        }
+    }
+
+    private int writeValues(
+            FieldValues values, long @Nullable [] rows, @Nullable Trials trials, int place, byte[] target, int start) {
+        boolean trial = trials != null && trials.blocks % BLOCKS_PER_TRIAL == 0;
+        if (values.count < LEAST_VALUES_FOR_WORDS || (trials != null && !trial && trials.wonByText.get(place))) {
+            return writeText(values, trials != null, target, start);
+        }
+        int textBytes = trial ? writeText(values, true, target, start) - start : Integer.MAX_VALUE;
+        target[start] = WORDS;
+        int end = words.write(values, rows, target, start + 1);
+        boolean textWins = end > 0 && textBytes < WORTHWHILE_SHARE * (end - start);
+        if (trials != null && trial) {
+            trials.wonByText.set(place, textWins);
+        }
+        return end < 0 || textWins ? writeText(values, trials != null, target, start) : end;
+    }
+
+    private int readValues(byte[] source, int start, long @Nullable [] rows, FieldValues values) {
+        return switch (source[start]) {
+            case TEXT -> readText(source, start + 1, values);
+            case WORDS -> words.read(source, start + 1, rows, values);
+            default -> throw new IllegalArgumentException("a field has the unknown form " + source[start]);
+        };
+    }
+
+    private int readDictionary(byte[] source, int start, FieldValues values) {
+        int count = values.count;
+        int at = numbers.read(source, start + Short.BYTES, ids, count);
+        values.count = Objects.checkIndex((int) Bits.getLong(source, start) & 0xFFFF, count + 1);
+        at = readValues(source, at, null, values);
+        values.count = count;
+        // No id is above its own place, so going backwards overwrites nothing that is still needed.
+        for (int i = count - 1; i >= 0; i--) {
+            values.starts[i] = values.starts[(int) ids[i]];
+            values.lengths[i] = values.lengths[(int) ids[i]];
+        }
+        return at;
+    }
+
+    private int writeText(FieldValues values, boolean compress, byte[] target, int start) {
+        own.reserveBytes(values.totalLength());
+        int end = 0;
+        for (int i = 0; i < values.count; i++) {
+            int length = values.lengths[i];
+            int shared = i == 0
+                    ? 0
+                    : PaddedBytes.shared(
+                            values.bytes,
+                            values.starts[i - 1],
+                            values.bytes,
+                            values.starts[i],
+                            Math.min(length, values.lengths[i - 1]));
+            sharedLengths[i] = shared;
+            suffixLengths[i] = length - shared;
+            PaddedBytes.copy(values.bytes, values.starts[i] + shared, own.bytes, end, length - shared);
+            end += length - shared;
+        }
+        target[start] = TEXT;
+        int at = Bits.writeStream(sharedLengths, 0, values.count, target, start + 1);
+        at = Bits.writeStream(suffixLengths, 0, values.count, target, at);
+        return suffixes.write(own.bytes, end, compress, target, at);
+    }
+
+    private int readText(byte[] source, int start, FieldValues values) {
+        int at = Bits.readStream(source, start, sharedLengths, 0, values.count);
+        at = Bits.readStream(source, at, suffixLengths, 0, values.count);
+        values.reserveBytes(Suffixes.wholeBytes(source, at, sharedLengths, suffixLengths, values.count));
+        int[] ends = own.resize(values.count + 1).starts;
+        at = suffixes.read(source, at, sharedLengths, suffixLengths, values.count, values.bytes, ends);
+        for (int i = 0; i < values.count; i++) {
+            values.starts[i] = ends[i];
+            values.lengths[i] = ends[i + 1] - ends[i];
+        }
+        return at;
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.format.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Covering entries of many kinds come back as they were, and take little more room than their information. */
+class FieldCodecTest {
+    private static final int ROWS = 20_000;
+    private static final Type.Primitive TEXT = Type.Primitive.STRING;
+
+    /** An entry's ordinal, its share of the indexed value and the bytes of each block. */
+    private static final double BYTES_BESIDE_THE_VALUE = 2.7;
+
+    private static Arguments kind(String name, Type type, double mostBytes, BiFunction<Random, Integer, Object> value) {
+        return Arguments.of(name, type, mostBytes, value);
+    }
+
+    static Stream<Arguments> kinds() {
+        return Stream.of(
+                kind("UUIDs as text", TEXT, 15.5, (random, row) -> version4(random)),
+                kind(
+                        "the same in capitals",
+                        TEXT,
+                        15.5,
+                        (random, row) -> version4(random).toUpperCase(Locale.ROOT)),
+                kind(
+                        "UUIDs",
+                        Type.Primitive.UUID,
+                        16.2,
+                        (random, row) -> new UUID(random.nextLong(), random.nextLong())),
+                kind(
+                        "hex with a rare other letter",
+                        TEXT,
+                        5,
+                        (random, row) -> HexFormat.of().toHexDigits(random.nextInt())
+                                + (row % 5000 == 0 ? "g" : "0a".charAt(row % 2))),
+                kind("numbered codes", TEXT, 3.2, (random, row) -> "ORD-2027-" + (100_000 + random.nextInt(900_000))),
+                kind(
+                        "few values",
+                        TEXT,
+                        0.5,
+                        (random, row) -> List.of("", "new", "out for delivery today", "out for delivery toady")
+                                .get(random.nextInt(4))),
+                kind(
+                        "times that come at random, and pause",
+                        Type.Primitive.LONG,
+                        2.8,
+                        (random, row) -> row * 1000L + random.nextInt(100_000) + row / 9000 * 86_400_000_000L),
+                kind("a falling counter", Type.Primitive.INT, 0.8, (random, row) -> 1_000_000 - 3 * row),
+                kind(
+                        "numbers of both signs, and nulls",
+                        Type.Primitive.LONG,
+                        2.5,
+                        (random, row) -> row % 10 == 0 ? null : random.nextInt(60_000) - 30_000L),
+                kind("doubles", Type.Primitive.DOUBLE, 8, (random, row) -> random.nextGaussian()),
+                kind(
+                        "addresses",
+                        TEXT,
+                        7,
+                        (random, row) -> random.nextInt(500) + " " + "Long Winding Mill ".substring(random.nextInt(16))
+                                + "Road"),
+                kind("bytes", Type.Primitive.BINARY, 3, (random, row) ->
+                        new byte[] {(byte) random.nextInt(3), (byte) random.nextInt(), 0, (byte) random.nextInt(4)}));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("kinds")
+    void entriesComeBackAndAreSmall(
+            String name, Type type, double mostBytes, BiFunction<Random, Integer, Object> value) {
+        List<Column> carried =
+                List.of(new Column(2, "value", type, false), new Column(3, "last", Type.Primitive.INT, false));
+        IndexSpec index = new IndexSpec(
+                1, Layout.SORTED, List.of(new Column(1, "key", TEXT, false)), new Included(List.of(), carried));
+        Random random = new Random(1);
+        List<byte[]> entries = IntStream.range(0, ROWS)
+                .mapToObj(row -> {
+                    KeyBuffer entry = new KeyBuffer();
+                    entry.put(TEXT, "key" + random.nextInt(500), false);
+                    entry.put(type, value.apply(random, row), false);
+                    entry.put(Type.Primitive.INT, 7, true);
+                    return Arrays.copyOf(entry.batch().bytes(), entry.sizeInBytes());
+                })
+                .toList();
+        try (RunFixture fixture = new RunFixture(Layout.SORTED, RunLimits.DEFAULT.with(EntryShape.of(index, true)))) {
+            Run whole = fixture.build(entries.subList(0, ROWS / 2), RunLimits.DEFAULT);
+            Run merged =
+                    fixture.merge(List.of(whole, fixture.index(List.of(entries.subList(ROWS / 2, ROWS)), true)), 1);
+            assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+            assertThat((double) merged.bytes() / ROWS)
+                    .isLessThan(BYTES_BESIDE_THE_VALUE + mostBytes)
+                    .isLessThan(2.0 * whole.bytes() / ROWS);
+        }
+    }
+
+    @Test
+    void bitsAreGatheredAndSpreadAsOneByOne() {
+        Random random = new Random(2);
+        for (int i = 0; i < 10_000; i++) {
+            long mask = i < 2 ? -i : random.nextLong() & (i % 2 == 0 ? random.nextLong() : -1L << i);
+            long word = random.nextLong();
+            long gathered = 0;
+            for (int bit = Long.SIZE - 1; bit >= 0; bit--) {
+                gathered = (mask >>> bit & 1) == 0 ? gathered : gathered << 1 | (word >>> bit & 1);
+            }
+            assertThat(BitGather.gather(word, mask)).isEqualTo(gathered);
+            assertThat(BitGather.spread(gathered, mask)).isEqualTo(word & mask);
+        }
+    }
+
+    private static String version4(Random random) {
+        return new UUID((random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE)
+                .toString();
+    }
+}
