@@ -40,7 +40,7 @@ public final class KeyBuffer {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int SHORT_BYTES = 2 * Long.BYTES;
 
     private byte[] bytes = new byte[64];
@@ -276,11 +276,11 @@ public final class KeyBuffer {
     }
 
     private void putEscaped(byte[] source, int start, int length) {
-        begin(2L * length + 1, false);
+        begin(2L * length + Long.BYTES, false);
         byte[] target = bytes;
         int end = size;
-        if (!needsEscape(source, start, start + length)) {
-            end = copy(source, start, length, target, end);
+        if (start + length <= source.length - Long.BYTES && copiesUnescaped(source, start, length, target, end)) {
+            end += length;
         } else {
             for (int i = start; i < start + length; i++) {
                 byte next = source[i];
@@ -295,18 +295,20 @@ public final class KeyBuffer {
         size = end + 1;
     }
 
-    private static boolean needsEscape(byte[] source, int start, int end) {
+    /** Copies whole words, and returns whether none of the value's bytes needs an escape. */
+    private static boolean copiesUnescaped(byte[] source, int start, int length, byte[] target, int offset) {
         long borrows = 0;
-        int i = start;
+        int done = 0;
         // Subtracting 2 from each byte of a word sets a top bit that was clear only if some byte is 0 or 1.
-        for (; i <= end - Long.BYTES; i += Long.BYTES) {
-            long word = (long) WORDS.get(source, i);
+        for (; length - done > Long.BYTES; done += Long.BYTES) {
+            long word = (long) WORDS.get(source, start + done);
+            WORDS.set(target, offset + done, word);
             borrows |= (word - 0x0202020202020202L) & ~word;
         }
-        for (; i < end; i++) {
-            borrows |= (source[i] - 2) & ~source[i];
-        }
-        return (borrows & 0x8080808080808080L) != 0;
+        int halfBits = Byte.SIZE / 2 * (length - done);
+        long last = (long) WORDS.get(source, start + done) | (-1L << halfBits << halfBits);
+        WORDS.set(target, offset + done, last);
+        return ((borrows | ((last - 0x0202020202020202L) & ~last)) & 0x8080808080808080L) == 0;
     }
 
     /** Returns the end in the target. Short keys move as two whole words, which spares a branch on their length. */

@@ -3,6 +3,7 @@ package io.tidemark.format.run;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -18,6 +19,7 @@ final class Bits {
     static final int GROUP = 64;
 
     private static final int MAX_WIDTH = 48;
+    private static final int WIDEST_PAIRED = 28;
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Bits() {}
@@ -72,10 +74,23 @@ final class Bits {
         int width = Long.SIZE - Long.numberOfLeadingZeros(union);
         target[start] = (byte) width;
         int at = start + 1;
+        if (width == 0) {
+            return at;
+        }
         long pending = 0;
         int pendingBits = 0;
-        for (int i = from; i < to; i++) {
-            pending |= values[i] << pendingBits;
+        int next = from;
+        // Each step waits for the one before, so narrow numbers go two at a time.
+        for (int pairsEnd = width <= WIDEST_PAIRED ? to - 1 : from; next < pairsEnd; next += 2) {
+            pending |= (values[next] | values[next + 1] << width) << pendingBits;
+            pendingBits += 2 * width;
+            putLong(target, at, pending);
+            at += pendingBits >>> 3;
+            pending >>>= pendingBits & ~7;
+            pendingBits &= 7;
+        }
+        for (; next < to; next++) {
+            pending |= values[next] << pendingBits;
             pendingBits += width;
             putLong(target, at, pending);
             at += pendingBits >>> 3;
@@ -87,6 +102,10 @@ final class Bits {
 
     private static int readGroup(byte[] source, int start, long[] values, int from, int to) {
         int width = width(source, start);
+        if (width == 0) {
+            Arrays.fill(values, from, to, 0);
+            return start + 1;
+        }
         long mask = (1L << width) - 1;
         int bit = 0;
         for (int i = from; i < to; i++) {

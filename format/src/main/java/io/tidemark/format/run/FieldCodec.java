@@ -26,6 +26,7 @@ final class FieldCodec {
     private static final int TEXT = 0;
     private static final int DICTIONARY = 1;
     private static final int WORDS = 2;
+    private static final int VALUES_THAT_SHOW_A_LENGTH = 32;
     private static final int LEAST_VALUES_FOR_WORDS = 24;
 
     /** Text costs ten times what words do, so it is tried on few blocks, and must be clearly smaller. */
@@ -155,7 +156,17 @@ final class FieldCodec {
     }
 
     private static void endAfterZero(byte[] bytes, int[] starts, int[] lengths, int count) {
+        int usual = 0;
         for (int i = 0; i < count; i++) {
+            // Any division gives the keys back, so where the first values are of one length an earlier zero is not
+            // looked for.
+            if (i == VALUES_THAT_SHOW_A_LENGTH && Arrays.equals(lengths, 0, i - 1, lengths, 1, i)) {
+                usual = lengths[0];
+            }
+            if (usual > 0 && usual <= lengths[i] && bytes[starts[i]] != 0 && bytes[starts[i] + usual - 1] == 0) {
+                lengths[i] = usual;
+                continue;
+            }
             int passed = 0;
             long zeros;
             do {

@@ -100,7 +100,8 @@ final class KeySorter implements EntrySorter {
 
     @Override
     public void drainTo(BlockEncoder encoder) {
-        sort.sort(keyBytes, keyOffsets, keys);
+        sort.begin(keyOffsets, keys);
+        sort.settle(keyBytes, keyOffsets, entries == 0 ? Math.min(keys, BATCH) : keys);
         SortedEncoder sorted = (SortedEncoder) encoder;
         if (entries == 0) {
             drainRows(sorted);
@@ -120,6 +121,7 @@ final class KeySorter implements EntrySorter {
         int[] keyEnds = new int[capacity];
         byte[] source = sort.spellsKeys() ? slotsWithPrefix(keyStarts) : keyBytes;
         for (int first = 0; first < keys; first += BATCH) {
+            sort.settle(keyBytes, keyOffsets, Math.min(keys, first + BATCH));
             int groups = findGroups(first, rowOrdinals, groupStarts);
             if (sort.spellsKeys()) {
                 spellKeys(first, groups, groupStarts, source, keyStarts, keyEnds);
@@ -177,8 +179,9 @@ final class KeySorter implements EntrySorter {
             keyEnds[group] = keyOffsets[key + 1];
         }
         for (int group = 0; group < groups; group++) {
-            byteOfEach[group] =
-                    (byte) (keyBytes[keyStarts[group]] | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
+            byteOfEach[group] = (byte) (keyBytes[keyStarts[group]]
+                    | keyBytes[(keyStarts[group] + keyEnds[group]) >>> 1]
+                    | keyBytes[keyEnds[group] + PaddedBytes.PADDING - 1]);
         }
     }
 

@@ -25,6 +25,7 @@ final class NumberCodec {
     private static final int NUMBER_BYTES = MAX_BITS / Byte.SIZE;
     private static final long NUMBER_MASK = (1L << MAX_BITS) - 1;
     private static final int ZONES = 16;
+    private static final int SAMPLE = 8 * ZONES;
     private static final int ZONE_SHIFT = 52;
     private static final int TREND_BYTES = Double.BYTES + ZONES * (NUMBER_BYTES + 1);
     private static final int LEAST_BITS_FOR_A_TREND = 10;
@@ -64,13 +65,16 @@ final class NumberCodec {
         int width = RecordSort.width(highest - lowest);
         int bits = RecordSort.width(highest);
         long offsetBits = (long) width * count;
-        long stepBits = width == 0 ? 0 : findSteps(values, count, bits);
+        boolean ascends = width > 0 && mostlyAscend(values, Math.min(count, Bits.GROUP));
+        long stepBits = ascends ? findSteps(values, count, bits) : Long.MAX_VALUE;
         double slope = zoned > 0 && width >= LEAST_BITS_FOR_A_TREND ? slopeOf(values) : 0;
         if (slope != 0) {
             if (findResiduals(values, slope) < Math.min(offsetBits, stepBits)) {
                 return writeTrend(slope, target, start);
             }
-            findSteps(values, count, bits);
+            if (ascends) {
+                findSteps(values, count, bits);
+            }
         }
         if (stepBits < offsetBits) {
             target[start] = STEPS;
@@ -105,6 +109,14 @@ final class NumberCodec {
         return end;
     }
 
+    private static boolean mostlyAscend(long[] values, int count) {
+        long falls = 0;
+        for (int i = 1; i < count; i++) {
+            falls += (values[i] - values[i - 1]) >>> 63;
+        }
+        return falls < count * 2 / 5;
+    }
+
     /** Returns the bits that they take. */
     private long findSteps(long[] values, int count, int bits) {
         long mask = (1L << bits) - 1;
@@ -134,23 +146,28 @@ final class NumberCodec {
         return end;
     }
 
-    private void findZones() {
+    private long zoneScale() {
         long last = 0;
         for (int i = 0; i < zoned; i++) {
             last = Math.max(last, ordinals[i]);
         }
-        long scale = ((long) ZONES << ZONE_SHIFT) / (last + 1);
+        return ((long) ZONES << ZONE_SHIFT) / (last + 1);
+    }
+
+    private void findZones() {
+        long scale = zoneScale();
         for (int i = 0; i < zoned; i++) {
             zones[i] = (byte) (ordinals[i] * scale >>> ZONE_SHIFT);
         }
     }
 
+    /** Among a sample. */
     private void findEnds() {
-        findZones();
-        Arrays.fill(sizes, 0);
-        for (int i = 0; i < zoned; i++) {
-            int zone = zones[i];
-            if (sizes[zone]++ == 0) {
+        long scale = zoneScale();
+        Arrays.fill(earliest, -1);
+        for (int i = 0; i < Math.min(zoned, SAMPLE); i++) {
+            int zone = (int) (ordinals[i] * scale >>> ZONE_SHIFT);
+            if (earliest[zone] < 0) {
                 earliest[zone] = i;
                 latest[zone] = i;
             } else if (ordinals[i] < ordinals[earliest[zone]]) {
@@ -169,7 +186,7 @@ final class NumberCodec {
         }
         int found = 0;
         for (int zone = 0; zone < ZONES; zone++) {
-            long rows = sizes[zone] == 0 ? 0 : ordinals[latest[zone]] - ordinals[earliest[zone]];
+            long rows = earliest[zone] < 0 ? 0 : ordinals[latest[zone]] - ordinals[earliest[zone]];
             if (rows > 0) {
                 slopes[found++] = (double) (values[latest[zone]] - values[earliest[zone]]) / rows;
             }
@@ -180,6 +197,8 @@ final class NumberCodec {
 
     /** Returns the bits that the trend takes. */
     private long findResiduals(long[] values, double slope) {
+        findZones();
+        Arrays.fill(sizes, 0);
         Arrays.fill(least, Long.MAX_VALUE);
         Arrays.fill(most, Long.MIN_VALUE);
         int spare = Long.SIZE - MAX_BITS;
@@ -187,6 +206,7 @@ final class NumberCodec {
             long residual = (values[i] - (long) (slope * ordinals[i])) << spare >> spare;
             int zone = zones[i];
             scratch[i] = residual;
+            sizes[zone]++;
             least[zone] = Math.min(least[zone], residual);
             most[zone] = Math.max(most[zone], residual);
         }

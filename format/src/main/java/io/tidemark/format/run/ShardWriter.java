@@ -41,7 +41,9 @@ final class ShardWriter implements BlockSink, AutoCloseable {
 
     /** An encoder whose blocks come here. */
     BlockEncoder encoder() {
-        BlockEncoder encoder = BlockEncoder.of(layout, this, limits, piece);
+        // Moving a piece's bytes through a folder costs less than packing them.
+        BlockEncoder encoder =
+                BlockEncoder.of(layout, this, piece && store.distance().near() ? limits.with(null) : limits, piece);
         if (piece) {
             // Like pieces would begin their blocks at like keys, and a merge's window would hold a block of each or
             // none.

@@ -21,6 +21,8 @@ public final class KeySort {
     private static final int SAMPLE_STEP = 31;
     private static final int PROBES = 64;
     private static final int NEAR_KEYS = 1024;
+    private static final int MOST_FETCHED_KEYS = 4096;
+    private static final int UNKNOWN = -1;
     private static final int NOT_SPELLED = -1;
     private static final int PLAIN_WINDOW = 3;
     private static final int MAX_LEFT = WindowCode.MAX_WINDOW + 1;
@@ -37,9 +39,13 @@ public final class KeySort {
     private int count;
     private int spelledDepth;
     private long[] codes = {};
+    private int[] fetched = {};
+    private int fetchedRanks;
+    private int shortestKey;
     private int indexBits;
     private int indexMask;
-    // Triples of from, to and depth. Recursion would overflow the stack on keys that are prefixes of each other.
+    // Triples of from, to and depth, with the first places on top. Recursion would overflow the stack on keys that are
+    // prefixes of each other.
     private int[] ties = new int[12];
     private int tiesLength;
 
@@ -50,6 +56,14 @@ public final class KeySort {
 
     /** Key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. The bytes are {@link PaddedBytes padded}. */
     public void sort(byte[] bytes, int[] offsets, int count) {
+        begin(offsets, count);
+        settle(bytes, offsets, count);
+    }
+
+    /** With {@link #settle}, a sort in steps. The keys that a step has looked at are still in the cache for its caller. */
+    public void begin(int[] offsets, int count) {
+        fetchedRanks = 0;
+        shortestKey = UNKNOWN;
         if (records.length < count) {
             records = new long[offsets.length];
         }
@@ -62,11 +76,24 @@ public final class KeySort {
         indexBits = RecordSort.width(count - 1);
         indexMask = (int) ((1L << indexBits) - 1);
         pushTie(0, count, 0);
-        while (tiesLength > 0) {
-            strides.pause().run();
+    }
+
+    /** Makes the places before this one final. */
+    public void settle(byte[] bytes, int[] offsets, int endRank) {
+        while (tiesLength > 0 && ties[tiesLength - 3] < endRank) {
             int depth = ties[--tiesLength];
             int to = ties[--tiesLength];
             int from = ties[--tiesLength];
+            if (to > fetchedRanks) {
+                strides.pause().run();
+                if (count >= MANY_KEYS && to - from <= MOST_FETCHED_KEYS) {
+                    fetch(
+                            bytes,
+                            offsets,
+                            Math.max(from, fetchedRanks),
+                            Math.max(to, Math.min(endRank, from + NEAR_KEYS)));
+                }
+            }
             int shared = depth + sharedBytes(bytes, offsets, from, to, depth);
             if (allEndAt(offsets, from, to, shared)) {
                 records[from] |= Long.MIN_VALUE;
@@ -74,6 +101,20 @@ public final class KeySort {
                 sortWindow(bytes, offsets, from, to, shared);
             }
         }
+    }
+
+    /** Brings keys into the cache, in loops with no branch, so that their misses overlap. */
+    private void fetch(byte[] bytes, int[] offsets, int from, int to) {
+        if (fetched.length == 0) {
+            fetched = new int[MOST_FETCHED_KEYS];
+        }
+        for (int rank = from; rank < to; rank++) {
+            fetched[rank - from] = offsets[index(rank)];
+        }
+        for (int i = 0; i < to - from; i++) {
+            fetched[i] = bytes[fetched[i]] | bytes[fetched[i] + PaddedBytes.PADDING - 1];
+        }
+        fetchedRanks = to;
     }
 
     /** On its own, so that a rare branch of the caller does not send this loop back to the interpreter. */
@@ -168,6 +209,11 @@ public final class KeySort {
         int first = offsets[index(from)] + depth;
         int shared = offsets[index(from) + 1] - first;
         for (int rank = from + 1; rank < to && shared > 0; rank++) {
+            if (shared <= Long.BYTES && to - rank > PROBES) {
+                shared = sharedInWord(bytes, offsets, PaddedBytes.word(bytes, first), rank, depth, shared);
+                rank += PROBES - 1;
+                continue;
+            }
             int start = offsets[index(rank)] + depth;
             int equal =
                     PaddedBytes.shared(bytes, first, bytes, start, Math.min(shared, offsets[index(rank) + 1] - start));
@@ -177,6 +223,18 @@ public final class KeySort {
             }
         }
         return shared;
+    }
+
+    /** For {@link #PROBES} keys, with no branch, so that their misses overlap. */
+    private int sharedInWord(byte[] bytes, int[] offsets, long word, int from, int depth, int limit) {
+        long differences = 0;
+        int shared = limit;
+        for (int rank = from; rank < from + PROBES; rank++) {
+            int start = offsets[index(rank)] + depth;
+            differences |= PaddedBytes.word(bytes, start) ^ word;
+            shared = Math.min(shared, offsets[index(rank) + 1] - start);
+        }
+        return Math.min(shared, Long.numberOfLeadingZeros(differences) >>> 3);
     }
 
     /** Then they are one key, as most ties are in a column of few values. */
@@ -243,17 +301,28 @@ public final class KeySort {
 
     /** Finds the groups whose keys go on past {@code depth}. A group's keys all do, or none does. */
     private void findTies(int[] offsets, int from, int to, int depth) {
-        for (int rank = from + 1; rank < to; rank++) {
+        if (shortestKey == UNKNOWN) {
+            shortestKey = shortest(offsets, count);
+        }
+        for (int rank = to - 1; rank > from; rank--) {
             if (startsGroup(rank) == 0) {
-                int start = rank - 1;
-                while (rank < to && startsGroup(rank) == 0) {
-                    rank++;
+                int end = rank + 1;
+                while (startsGroup(rank) == 0) {
+                    rank--;
                 }
-                if (offsets[index(start) + 1] - offsets[index(start)] > depth) {
-                    pushTie(start, rank, depth);
+                if (shortestKey > depth || offsets[index(rank) + 1] - offsets[index(rank)] > depth) {
+                    pushTie(rank, end, depth);
                 }
             }
         }
+    }
+
+    private static int shortest(int[] offsets, int count) {
+        int shortest = Integer.MAX_VALUE;
+        for (int i = 0; i < count; i++) {
+            shortest = Math.min(shortest, offsets[i + 1] - offsets[i]);
+        }
+        return shortest;
     }
 
     private void pushTie(int from, int to, int depth) {

@@ -6,10 +6,12 @@ import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -17,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Covering entries of many kinds come back as they were, and take little more room than their information. */
@@ -105,6 +108,45 @@ class FieldCodecTest {
             assertThat((double) merged.bytes() / ROWS)
                     .isLessThan(BYTES_BESIDE_THE_VALUE + mostBytes)
                     .isLessThan(2.0 * whole.bytes() / ROWS);
+        }
+    }
+
+    @Test
+    void numbersOfAnyWidthSlopeAndNoiseComeBack() {
+        Random random = new Random(3);
+        NumberCodec writer = new NumberCodec();
+        NumberCodec reader = new NumberCodec();
+        Set<Byte> forms = new HashSet<>();
+        for (int round = 0; round < 3000; round++) {
+            int count = 1 + random.nextInt(1 << random.nextInt(13));
+            long[] rows = random.longs(count, 0, 1L << random.nextInt(49)).toArray();
+            double slope = random.nextGaussian() * Math.pow(2, random.nextInt(70) - 30);
+            long noise = 1L << random.nextInt(49);
+            long mask = -1L >>> (16 + random.nextInt(48) * random.nextInt(2));
+            long[] values = Arrays.stream(rows)
+                    .map(row -> ((long) (slope * row) + random.nextLong(noise)) & mask)
+                    .toArray();
+            Arrays.sort(values, 0, random.nextInt(4) == 0 ? random.nextInt(count) : 0);
+            byte[] bytes = new byte[NumberCodec.maxBytes(count)];
+            long[] read = new long[count];
+            writer.setRows(rows, count);
+            reader.setRows(rows, count);
+
+            assertThat(writer.write(values, count, bytes, 0)).isEqualTo(reader.read(bytes, 0, read, count));
+            assertThat(read).isEqualTo(values);
+            forms.add(bytes[0]);
+        }
+        assertThat(forms).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keysThatDoNotHaveTheShapeComeBackToo(KeyShape keys) {
+        Random random = new Random(4);
+        try (RunFixture fixture =
+                new RunFixture(Layout.SORTED, RunLimits.DEFAULT.with(new EntryShape(List.of(0, 5, 0))))) {
+            Run run = fixture.build(keys.keys(random, 3000));
+            assertThat(fixture.scan(run)).isEqualTo(fixture.expectedScan(run));
         }
     }
 
