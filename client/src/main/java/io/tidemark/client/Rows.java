@@ -44,7 +44,7 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
             columns.add(new Column(
                     columns.size() + 1,
                     column.path("name").asText(),
-                    Types.parse(column.path("type").asText()),
+                    Types.parseServed(column.path("type").asText()),
                     false));
         }
         reply.noteColumns(columns.stream().map(Column::name).toList());

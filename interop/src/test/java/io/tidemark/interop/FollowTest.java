@@ -176,6 +176,87 @@ class FollowTest {
         assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"variant", "default"})
+    void aColumnThatCannotBeReadFailsOnlyTheReadsThatNeedIt(String flaw) {
+        create(3);
+        append(0, 10, "north");
+        follow();
+        (flaw.equals("variant")
+                        ? source.updateSchema().addColumn("odd", Types.VariantType.get())
+                        : source.updateSchema().addColumn("odd", Types.IntegerType.get(), Expressions.lit(7)))
+                .commit();
+        assertThat(lookUp("id", 1, Read.latest().columns("code"))).containsExactly(List.of("c1"));
+        assertFails(ErrorCode.INVALID, flaw, () -> lookUp("id", 1, Read.latest()));
+        assertFails(
+                ErrorCode.INVALID, "odd", () -> lookUp("id", 1, Read.latest().columns("odd")));
+        assertThat(index("id").verify().exact()).isTrue();
+        source.updateSchema().deleteColumn("odd").commit();
+        check();
+    }
+
+    @Test
+    void aStructMayLoseItsLastFieldOrBeFlattened() {
+        create(2);
+        append(0, 10, "north");
+        source.updateSchema()
+                .addColumn("to", Types.StructType.of(optional(9, "town", Types.StringType.get())))
+                .addColumn("extra", Types.StructType.of(optional(9, "a", Types.IntegerType.get())))
+                .commit();
+        follow();
+        source.updateSchema().deleteColumn("extra.a").commit();
+        assertThat(lookUp("id", 1, Read.latest())).hasSize(1);
+        assertFails(
+                ErrorCode.INVALID,
+                "no fields",
+                () -> cluster.client.table(name).download(Read.latest(), "application/vnd.apache.parquet"));
+        lake.newReplaceTableTransaction(
+                        TableIdentifier.of("db", name),
+                        new Schema(optional(1, "to.town", Types.StringType.get())),
+                        false)
+                .commitTransaction();
+        source.refresh();
+        source.newAppend()
+                .appendFile(files.data(List.<Object[]>of(new Object[] {"Leeds"})))
+                .commit();
+        assertThat(cluster.scan(name)).containsExactly(List.of("Leeds"));
+    }
+
+    @Test
+    void aNameMayHaveADotAndIdentifiersGetAHashIndex() throws Exception {
+        source = lake.createTable(TableIdentifier.of("db", name + ".v1"), new Schema(SCHEMA.columns(), Set.of(1)));
+        files = new SourceFiles(source);
+        append(0, 10, "north");
+        cluster.command("follow", name, "rest.db.`" + name + ".v1`");
+        index("tidemark_key").awaitReady();
+        assertThat(lookUp("tidemark_key", 1, Read.latest())).hasSize(1);
+        for (String bad : List.of("db.`..`", "db.`a", "db..a", "`db.a`", "db.`a`b")) {
+            assertFails(ErrorCode.INVALID, "backquotes", () -> cluster.client.follow("bad", "folders", bad, null));
+        }
+    }
+
+    @Test
+    void aCatalogThatShowsOneSnapshotCostsNoFullComparison() {
+        create(2);
+        DataFile first = append(0, 10, "north");
+        follow();
+        for (int id = 1; id <= 3; id++) {
+            var both = source.newTransaction();
+            both.newRowDelta()
+                    .addDeletes(files.positionDeletes(Map.of(first, List.of(id))))
+                    .addRows(files.data(rows(id, id + 1, "south")))
+                    .commit();
+            both.expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .cleanupLevel(org.apache.iceberg.ExpireSnapshots.CleanupLevel.NONE)
+                    .commit();
+            both.commitTransaction();
+            check();
+        }
+        assertThat(source.snapshots()).hasSize(1);
+        assertThat(fullComparisons()).isEqualTo(comparisonsAtStart + 1);
+    }
+
     @Test
     void aHadoopCatalogIsFollowedPastItsVersionHint() throws IOException {
         create(2);

@@ -13,6 +13,7 @@ import io.tidemark.engine.cluster.identity.StaleProofs;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.format.parquet.FooterPacks;
+import io.tidemark.iceberg.follow.CatalogPlaces;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.HealthRoute;
@@ -56,6 +57,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -167,15 +169,18 @@ public final class Node implements AutoCloseable {
                 throw e;
             }
         });
-        CountingStore counted =
-                new CountingStore(options.storeDelay ? DelayedStore.likeS3(cluster, scheduler) : cluster);
+        ImportPolicy imports = cluster.importPolicy(options.allowed());
+        Map<String, Map<String, String>> catalogs = CatalogFiles.read(options.catalogs);
+        CatalogPlaces places = new CatalogPlaces(cluster, catalogs, imports, scheduler);
+        stops.push(places::close);
+        ImportPolicy followed = imports.forSources(places::has);
+        CountingStore counted = new CountingStore(options.storeDelay ? DelayedStore.likeS3(places, scheduler) : places);
 
         Proofs proofs = new Proofs(counted, scheduler);
         stops.push(proofs::close);
         transport.keepToNodesOf(proofs, scheduler);
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());
-        ImportPolicy imports = cluster.importPolicy(options.allowed());
         ObjectStore direct = remote ? counted : new NearStore(counted);
         ObjectStore store = direct;
         if (remote && options.role.serves()) {
@@ -187,7 +192,7 @@ public final class Node implements AutoCloseable {
             if (options.role.serves()) {
                 SharedCacheStore shared = new SharedCacheStore(store, disk, url, transport, scheduler);
                 stops.push(shared::close);
-                routes.add(shared.route(imports));
+                routes.add(shared.route(followed));
                 store = shared;
             } else {
                 stops.push(disk::close);
@@ -196,10 +201,10 @@ public final class Node implements AutoCloseable {
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
         metrics.watch(counted, cache);
-        IcebergSources sources = new IcebergSources(CatalogFiles.read(options.catalogs), store, imports, scheduler);
+        IcebergSources sources = new IcebergSources(catalogs, store, followed, scheduler, places::note);
         stops.push(sources::close);
         NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings)
-                .following(new DeltaSources(sources, store, imports, scheduler, cache));
+                .following(new DeltaSources(sources, store, imports.forSources(_ -> false), scheduler, cache));
 
         routes.addAll(new ProcessRoutes(name, options.role.names(), metrics, counted, cache).routes());
         Supplier<Optional<String>> unfitness = Optional::empty;

@@ -10,16 +10,31 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
 public final class ImportPolicy {
     private final List<String> allowed;
     private final List<String> own;
+    private final @Nullable Predicate<String> namedByCatalogs;
 
     /** Links in these places are resolved once, here. {@code own} wins over {@code allowed}. */
     public ImportPolicy(List<URI> allowed, List<URI> own) {
         this.allowed = allowed.stream().map(ImportPolicy::place).toList();
         this.own = own.stream().map(ImportPolicy::place).toList();
+        this.namedByCatalogs = null;
+    }
+
+    private ImportPolicy(ImportPolicy forImports, Predicate<String> namedByCatalogs) {
+        this.allowed = forImports.allowed;
+        this.own = forImports.own;
+        this.namedByCatalogs = namedByCatalogs;
+    }
+
+    /** For the files of followed tables, whose keys may have doubled slashes, and which may lie in further places. */
+    public ImportPolicy forSources(Predicate<String> alsoAllowed) {
+        return new ImportPolicy(this, alsoAllowed);
     }
 
     /**
@@ -27,10 +42,9 @@ public final class ImportPolicy {
      * which ends in a slash for a folder, or throws {@code invalid}.
      */
     public String check(String uri) {
-        String location = canonical(Locations.withPlainScheme(uri))
-                .filter(found -> isInside(found, allowed))
-                .orElseThrow(() -> outside(uri));
-        if (isInside(location, own)) {
+        String location =
+                spelling(Locations.withPlainScheme(uri)).filter(this::isAllowed).orElseThrow(() -> outside(uri));
+        if (isOwn(location)) {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");
         }
@@ -39,9 +53,27 @@ public final class ImportPolicy {
 
     /** Whether this is what {@link #check} returns for some file. */
     public boolean allows(String location) {
-        return isInside(location, allowed)
-                && !isInside(location, own)
-                && canonical(location).equals(Optional.of(location));
+        return isAllowed(location) && !isOwn(location) && spelling(location).equals(Optional.of(location));
+    }
+
+    private Optional<String> spelling(String uri) {
+        return namedByCatalogs != null && Locations.isS3Uri(uri)
+                ? canonical(S3Address.withSingleSlashes(uri))
+                        .map(checked -> S3Address.ofFile(uri).location())
+                : canonical(uri);
+    }
+
+    private boolean isAllowed(String location) {
+        return (isInside(location, allowed) && isInside(asAProxyMaySee(location), allowed))
+                || (namedByCatalogs != null && namedByCatalogs.test(location));
+    }
+
+    private boolean isOwn(String location) {
+        return isInside(asAProxyMaySee(location), own);
+    }
+
+    private static String asAProxyMaySee(String location) {
+        return Locations.isS3Uri(location) ? S3Address.withSingleSlashes(location) : location;
     }
 
     /** The spelling of a location that passed {@link #check}, but with its links left as they are. */

@@ -36,7 +36,7 @@ final class ImportSources implements AutoCloseable {
     ObjectStore storeOf(String uri) {
         return Locations.isFileUri(uri)
                 ? fileSystem
-                : sourceOf(S3Address.parse(uri).bucket()).store();
+                : sourceOf(S3Address.ofFile(uri).bucket()).store();
     }
 
     /** Drops an address's endpoint, which must be the one that its files would be read from anyway. */

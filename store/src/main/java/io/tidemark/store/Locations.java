@@ -36,7 +36,7 @@ public final class Locations {
 
     /** Empty for a folder. */
     public static String bucketOf(String uri) {
-        return isS3Uri(uri) ? S3Address.parse(uri).bucket() : "";
+        return isS3Uri(uri) ? S3Address.ofFile(uri).bucket() : "";
     }
 
     public static boolean isUri(String location) {

@@ -2,9 +2,11 @@ package io.tidemark.store;
 
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
 import java.net.URI;
@@ -272,5 +274,18 @@ class ImportPolicyTest {
         assertFails(ErrorCode.INVALID, "not inside", () -> policy.expand(store, lake + "/t"));
         Files.createSymbolicLink(file("lake/u/a").resolveSibling("b"), base.resolve("other"));
         assertFails(ErrorCode.INVALID, "link to a folder", () -> policy.expand(store, lake + "/u"));
+    }
+
+    @Test
+    void aFollowedFileKeepsADoubledSlashButGainsNothingByIt() {
+        ImportPolicy sources = new ImportPolicy(
+                        List.of(URI.create("s3://own/"), URI.create("s3://b/lake/")),
+                        List.of(URI.create("s3://own/tables/")))
+                .forSources(location -> false);
+        assertThat(sources.check("s3a://b/lake//a")).isEqualTo("s3://b/lake//a");
+        assertThat(sources.allows("s3://own//lake/a")).isTrue();
+        for (String refused : List.of("s3://b//lake/a", "s3://own//tables/a", "s3://b/lake//../a")) {
+            assertThatThrownBy(() -> sources.check(refused)).isInstanceOf(TidemarkException.class);
+        }
     }
 }

@@ -33,6 +33,11 @@ public interface SourceHead {
         return Map.of();
     }
 
+    /** The columns by which the source's writers name the rows that they replace. */
+    default List<String> identifiers() {
+        return List.of();
+    }
+
     /** Whether files of one type are read as the other, beyond the widenings that every format has. */
     default boolean widens(Type from, Type to) {
         return false;
@@ -66,7 +71,7 @@ public interface SourceHead {
     /** Oldest first, as far back as the source remembers. It ends with the current snapshot. */
     List<Logged> log();
 
-    /** Whether the source still has a snapshot that was followed, in the same place. A move keeps its id. */
+    /** Whether what changed since a followed snapshot can still be asked for. A move keeps its id, and rules that out. */
     default boolean stillHas(SourceSnapshot followed) {
         return find(followed.id()).isPresent();
     }

@@ -13,9 +13,11 @@ import java.util.stream.Collectors;
 /** Reads the grammar that {@link Types} gives. */
 final class TypeParser {
     private final String text;
+    private final boolean allowsEmptyStructs;
     private int position;
 
-    TypeParser(String text) {
+    TypeParser(String text, boolean allowsEmptyStructs) {
+        this.allowsEmptyStructs = allowsEmptyStructs;
         this.text = text;
     }
 
@@ -84,6 +86,9 @@ final class TypeParser {
 
     private Type struct(int depth) {
         expect('<');
+        if (allowsEmptyStructs && accept('>')) {
+            return new Type.Struct(List.of());
+        }
         List<Column> fields = new ArrayList<>();
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         do {

@@ -24,7 +24,12 @@ public final class Types {
 
     /** Nested fields have the id 0 until {@link Schemas} numbers them. */
     public static Type parse(String text) {
-        return new TypeParser(text).parse();
+        return new TypeParser(text, false).parse();
+    }
+
+    /** As {@link #parse}, for a type that a server names. A followed table's struct may have lost all its fields. */
+    public static Type parseServed(String text) {
+        return new TypeParser(text, true).parse();
     }
 
     public static String name(Type type) {

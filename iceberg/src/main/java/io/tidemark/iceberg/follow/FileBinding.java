@@ -98,7 +98,9 @@ record FileBinding(SourceFile file, SourceLayout layout) {
 
     /** From the text of Iceberg's internal value, in which times are numbers and bytes are hex, to a binding's. */
     private static String constant(NestedField field, String text) {
-        Type type = SourceLayout.optionalColumns(new org.apache.iceberg.Schema(field))
+        Type type = SourceColumns.of(new org.apache.iceberg.Schema(
+                        NestedField.optional(field.fieldId(), field.name(), field.type())))
+                .readable()
                 .getFirst()
                 .type();
         Object internal = switch (field.type().typeId()) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceHead.Logged;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataJson;
@@ -28,21 +29,37 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param place where the table's location leads
  */
-record IcebergHead(TableMetadata metadata, Schema schema, String place, String rules) implements SourceHead {
+record IcebergHead(TableMetadata metadata, SourceColumns columns, String place, String rules) implements SourceHead {
     private static final String PLACE = "tidemark-place";
     private static final String RULES = "tidemark-rules";
 
     IcebergHead(TableMetadata metadata, String place) {
-        this(
-                metadata,
-                new Schema(SourceLayout.optionalColumns(metadata.schema()), List.of()),
-                place,
-                SourceLayout.rules(metadata));
+        this(metadata, SourceColumns.of(metadata.schema()), place, SourceLayout.rules(metadata));
     }
 
     @Override
     public String uuid() {
         return Objects.requireNonNullElse(metadata.uuid(), "");
+    }
+
+    @Override
+    public Schema schema() {
+        return new Schema(columns.readable(), List.of());
+    }
+
+    @Override
+    public Map<String, String> unreadable() {
+        return columns.unreadable();
+    }
+
+    @Override
+    public List<String> identifiers() {
+        Set<Integer> ids = metadata.schema().identifierFieldIds();
+        List<String> names = columns.readable().stream()
+                .filter(column -> ids.contains(column.id()))
+                .map(Column::name)
+                .toList();
+        return names.size() == ids.size() ? names : List.of();
     }
 
     @Override
@@ -74,14 +91,17 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
         return log;
     }
 
+    /** Nessie shows only the current snapshot, though the manifests of the one before are still there to compare. */
     @Override
     public boolean stillHas(SourceSnapshot followed) {
         JsonNode then = listingOf(followed);
         return find(followed.id())
                 .map(IcebergHead::listingOf)
-                .filter(now -> List.of("manifest-list", "manifests", PLACE).stream()
+                .map(now -> Stream.of("manifest-list", "manifests", PLACE)
                         .allMatch(field -> now.path(field).equals(then.path(field))))
-                .isPresent();
+                .orElseGet(() -> sequenceOf(followed) > 0
+                        && sequenceOf(current()) > sequenceOf(followed)
+                        && then.path(PLACE).asText().equals(place));
     }
 
     @Override
@@ -116,6 +136,8 @@ record IcebergHead(TableMetadata metadata, Schema schema, String place, String r
                 ? Set.of()
                 : reused(metadata.schema().columns(), then.columns(), then)
                         .map(NestedField::name)
+                        .filter(name ->
+                                columns.readable().stream().map(Column::name).anyMatch(name::equals))
                         .collect(Collectors.toSet());
     }
 

@@ -3,7 +3,6 @@ package io.tidemark.iceberg.follow;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -57,13 +57,25 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private final ImportPolicy policy;
     private final StoreFileIO io;
     private final String registration;
+    private final BiConsumer<SourceName, TableMetadata> onLoad;
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
-    private final Map<SourceName, SharedRuns<TableMetadata>> looks = new ConcurrentHashMap<>();
+    private final Map<SourceName, Looks<TableMetadata>> looks = new ConcurrentHashMap<>();
     private final Map<String, Long> reconnectedNanos = new ConcurrentHashMap<>();
 
     /** @param properties of each catalog, by its name, as Spark takes them */
     public IcebergSources(
             Map<String, Map<String, String>> properties, ObjectStore store, ImportPolicy policy, Scheduler scheduler) {
+        this(properties, store, policy, scheduler, (_, _) -> {});
+    }
+
+    /** @param onLoad is told of each table's metadata before any of its files is read */
+    public IcebergSources(
+            Map<String, Map<String, String>> properties,
+            ObjectStore store,
+            ImportPolicy policy,
+            Scheduler scheduler,
+            BiConsumer<SourceName, TableMetadata> onLoad) {
+        this.onLoad = onLoad;
         this.scheduler = scheduler;
         this.ownStore = store;
         this.policy = policy;
@@ -109,11 +121,12 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     + catalogs.keySet() + ". Start every server with --catalog " + name.catalog() + "=FILE.");
         }
         try {
-            return scheduler.await(looks.computeIfAbsent(
-                            name, _ -> new SharedRuns<>(scheduler, Sources.GAP_OF_LOOKS, () -> load(catalog, name)))
-                    .next());
+            TableMetadata metadata = looks.computeIfAbsent(name, _ -> new Looks<>(scheduler, () -> load(catalog, name)))
+                    .next();
+            onLoad.accept(name, metadata);
+            return metadata;
         } catch (TidemarkException e) {
-            looks.remove(name);
+            looks.values().removeIf(Looks::isGivenUp);
             throw e;
         }
     }
@@ -153,6 +166,10 @@ public final class IcebergSources implements Sources, AutoCloseable {
         CatalogFileIO.unregister(registration);
     }
 
+    static String withoutSecrets(String message) {
+        return SECRETS.matcher(message).replaceAll("***");
+    }
+
     private StoreFileIO guarded(ObjectStore store) {
         return new StoreFileIO(store, path -> policy.check(IcebergPaths.toUri(path)));
     }
@@ -185,10 +202,10 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private TableMetadata load(SourceCatalog catalog, SourceName name) {
         CompletableFuture<TableMetadata> loading = scheduler.fork(() -> {
             try {
-                return catalog.load(name.table());
+                return catalog.load(name);
             } catch (RuntimeException first) {
                 // The connection may have been idle too long, or the source's cleanup has just taken the metadata file.
-                return catalog.load(name.table());
+                return catalog.load(name);
             }
         });
         try {
@@ -216,8 +233,8 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     .filter(Objects::nonNull)
                     .distinct()
                     .collect(Collectors.joining(": "));
-            throw ErrorCode.UNAVAILABLE.error("Cannot load " + name.table() + " from catalog '" + name.catalog() + "': "
-                    + SECRETS.matcher(why).replaceAll("***"));
+            throw ErrorCode.UNAVAILABLE.error(
+                    "Cannot load " + name.table() + " from catalog '" + name.catalog() + "': " + withoutSecrets(why));
         }
     }
 }

@@ -3,12 +3,14 @@ package io.tidemark.iceberg.follow;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.Locations;
+import io.tidemark.timeline.state.SourceName;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
@@ -17,6 +19,7 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
@@ -29,7 +32,7 @@ final class SourceCatalog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SourceCatalog.class);
 
     /** Reads wait for a look, and the next one comes soon. */
-    private static final Map<String, String> DEFAULTS = Map.of(
+    static final Map<String, String> DEFAULTS = Map.of(
             "rest.client.max-retries", "1",
             "rest.client.connection-timeout-ms", "3000",
             "rest.client.socket-timeout-ms", "8000");
@@ -40,7 +43,7 @@ final class SourceCatalog implements AutoCloseable {
 
     /** @param use each load holds its read lock */
     private record Client(
-            Catalog catalog, AutoCloseable closer, Map<String, TableOperations> loaded, ReadWriteLock use) {
+            Catalog catalog, AutoCloseable closer, Map<TableIdentifier, TableOperations> loaded, ReadWriteLock use) {
         Client(Catalog catalog, AutoCloseable closer) {
             this(catalog, closer, new ConcurrentHashMap<>(), new ReentrantReadWriteLock());
         }
@@ -49,6 +52,7 @@ final class SourceCatalog implements AutoCloseable {
     private final String name;
     private final Map<String, String> properties = new HashMap<>(DEFAULTS);
     private final StoreFileIO io;
+    private final Map<TableIdentifier, TableMetadata> lastFromHive = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Client> client = new AtomicReference<>();
 
     SourceCatalog(String name, Map<String, String> given, Map<String, String> fileIo, StoreFileIO io) {
@@ -62,12 +66,19 @@ final class SourceCatalog implements AutoCloseable {
     }
 
     /** The same object as last time if the catalog shows that nothing has changed. */
-    TableMetadata load(String table) {
-        if (isOfType(CatalogUtil.ICEBERG_CATALOG_TYPE_HADOOP, CatalogUtil.ICEBERG_CATALOG_HADOOP)) {
+    TableMetadata load(SourceName source) {
+        TableIdentifier table = identifierOf(source);
+        if (isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_HIVE, CatalogUtil.ICEBERG_CATALOG_HIVE)
+                && !HiveMetastore.hasOwnClient()) {
+            TableMetadata metadata = new HiveMetastore(properties, io).load(table, lastFromHive.get(table));
+            lastFromHive.put(table, metadata);
+            return metadata;
+        }
+        if (isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_HADOOP, CatalogUtil.ICEBERG_CATALOG_HADOOP)) {
             // Iceberg's client for these needs all of Hadoop, and its file systems would bypass the allowed places.
             return io.currentOfHadoopTable(
                     Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
-                            + table.replace('.', '/'));
+                            + String.join("/", source.levels()));
         }
         Client connected = connect();
         connected.use.readLock().lock();
@@ -81,24 +92,26 @@ final class SourceCatalog implements AutoCloseable {
         }
     }
 
-    private TableMetadata load(Client connected, String table) {
+    private TableMetadata load(Client connected, TableIdentifier table) {
         if (connected.loaded.remove(table) instanceof TableOperations known) {
             TableMetadata refreshed = known.refresh();
             connected.loaded.put(table, known);
             return refreshed;
         }
         TableOperations operations =
-                connected.catalog.loadTable(TableIdentifier.parse(table)) instanceof HasTableOperations loaded
-                        ? loaded.operations()
-                        : null;
+                connected.catalog.loadTable(table) instanceof HasTableOperations loaded ? loaded.operations() : null;
         if (operations == null) {
             throw ErrorCode.INVALID.error("Cannot follow " + table + ": it is not a table of data");
         }
         // Only a load tells a REST catalog which version the client has, so that it need not send that again.
-        if (!isRest()) {
+        if (!isRest(properties)) {
             connected.loaded.put(table, operations);
         }
         return operations.current();
+    }
+
+    static TableIdentifier identifierOf(SourceName source) {
+        return TableIdentifier.of(source.levels().toArray(String[]::new));
     }
 
     /** The next load connects again. It waits for the loads of other tables to end. */
@@ -119,13 +132,17 @@ final class SourceCatalog implements AutoCloseable {
         close(client.getAndSet(null));
     }
 
-    private void close(@Nullable Client old) {
+    private static void close(@Nullable Client old) {
+        if (old != null) {
+            closeQuietly(old.closer);
+        }
+    }
+
+    static void closeQuietly(AutoCloseable client) {
         try {
-            if (old != null) {
-                old.closer.close();
-            }
+            client.close();
         } catch (Exception e) {
-            LOG.debug("Cannot close the client of catalog {}", name, e);
+            LOG.debug("Cannot close the client of a catalog", e);
         }
     }
 
@@ -133,7 +150,7 @@ final class SourceCatalog implements AutoCloseable {
         if (client.get() instanceof Client connected) {
             return connected;
         }
-        Client made = isRest() ? rest() : byClassName();
+        Client made = isRest(properties) ? rest() : byClassName();
         if (client.compareAndExchange(null, made) instanceof Client earlier) {
             close(made);
             return earlier;
@@ -141,21 +158,26 @@ final class SourceCatalog implements AutoCloseable {
         return made;
     }
 
-    /** A REST catalog may tell its clients which file access to load, so this one is given ours outright. */
     private Client rest() {
+        RESTSessionCatalog catalog = restClient(name, properties, _ -> io);
+        return new Client(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog);
+    }
+
+    /** A REST catalog may tell its clients which file access to load, so this one is given ours outright. */
+    static RESTSessionCatalog restClient(
+            String name, Map<String, String> properties, Function<Map<String, String>, FileIO> fileIo) {
         RESTSessionCatalog catalog = new RESTSessionCatalog(
                 config -> HTTPClient.builder(config)
                         .uri(config.get(CatalogProperties.URI))
                         .withHeaders(RESTUtil.configHeaders(config))
                         .withObjectMapper(ReadRestrictions.MAPPER)
                         .build(),
-                (_, _) -> io);
-        Client made = new Client(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()), catalog);
+                (_, config) -> fileIo.apply(config));
         try {
             catalog.initialize(name, properties);
-            return made;
+            return catalog;
         } catch (RuntimeException e) {
-            close(made);
+            closeQuietly(catalog);
             throw e;
         }
     }
@@ -167,17 +189,17 @@ final class SourceCatalog implements AutoCloseable {
         } catch (IllegalArgumentException | UnsupportedOperationException | LinkageError e) {
             throw ErrorCode.INVALID.error(
                     "Cannot load the client of catalog '" + name
-                            + "'. Check its properties, and put the jars of a catalog other than rest, jdbc or hadoop on TIDEMARK_CLASSPATH. "
+                            + "'. Check its properties, and put the jars of a catalog other than rest, glue, hive, jdbc or hadoop on TIDEMARK_CLASSPATH. "
                             + e.getMessage(),
                     e);
         }
     }
 
-    private boolean isRest() {
-        return isOfType(CatalogUtil.ICEBERG_CATALOG_TYPE_REST, CatalogUtil.ICEBERG_CATALOG_REST);
+    static boolean isRest(Map<String, String> properties) {
+        return isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_REST, CatalogUtil.ICEBERG_CATALOG_REST);
     }
 
-    private boolean isOfType(String type, String className) {
+    private static boolean isOfType(Map<String, String> properties, String type, String className) {
         return type.equalsIgnoreCase(properties.get(CatalogUtil.ICEBERG_CATALOG_TYPE))
                 || className.equals(properties.get(CatalogProperties.CATALOG_IMPL));
     }

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
-import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.Json;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param everyColumn those of all its schemas, named by their ids. Old partitions and deletes may use dropped ones.
  * @param mapping for files with no field ids
  * @param dropped the ids of the columns that some spec uses and the table no longer has
+ * @param defaulted the ids of the fields that have had a default for old rows
  * @param spelled see {@link IcebergHead#layout}
  * @param hash of all this, for the keys of caches
  */
@@ -43,6 +44,7 @@ record SourceLayout(
         Map<Integer, PartitionSpec> specs,
         @Nullable MappedFields mapping,
         Set<Integer> dropped,
+        Set<Integer> defaulted,
         boolean spelled,
         long hash) {
     /** Changes with all that gives a file other values, or another partition, while its manifest stays the same. */
@@ -77,28 +79,35 @@ record SourceLayout(
 
     static String describe(TableMetadata metadata, boolean spelled) {
         Map<Integer, NestedField> latest = new TreeMap<>();
+        Set<Integer> taken = new HashSet<>();
         schemasOf(metadata)
                 .flatMap(schema -> schema.columns().stream())
-                .forEach(field -> latest.putIfAbsent(
-                        field.fieldId(), NestedField.optional(field.fieldId(), "#" + field.fieldId(), field.type())));
-        // A nested field that was dropped is in none of those, and old files may be partitioned by it.
-        Set<Integer> present = TypeUtil.indexById(
-                        org.apache.iceberg.types.Types.StructType.of(List.copyOf(latest.values())))
-                .keySet();
-        partitionSources(metadata)
-                .filter(id -> !present.contains(id))
-                .forEach(id -> schemasOf(metadata)
-                        .flatMap(schema -> Stream.ofNullable(schema.findType(id)))
-                        .findFirst()
-                        .ifPresent(type -> latest.put(id, NestedField.optional(id, "#" + id, type))));
+                .forEach(field -> addUnlessTaken(field, latest, taken));
         ObjectNode layout = Json.object()
                 .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
                 .put("spelled", spelled)
                 .put("mapping", metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
         droppedPartitionSources(metadata).forEach(layout.putArray("dropped")::add);
+        schemasOf(metadata)
+                .flatMap(schema -> schema.idToName().keySet().stream()
+                        .filter(id -> schema.findField(id).initialDefaultLiteral() != null))
+                .distinct()
+                .forEach(layout.putArray("defaulted")::add);
         ArrayNode specs = layout.putArray("specs");
         metadata.specs().forEach(spec -> specs.add(PartitionSpecParser.toJson(spec)));
         return layout.toString();
+    }
+
+    /** A struct may have lost a field that old partitions use, and a replacement may give a field's id to a column. */
+    private static void addUnlessTaken(NestedField field, Map<Integer, NestedField> columns, Set<Integer> taken) {
+        Set<Integer> ids = TypeUtil.indexById(org.apache.iceberg.types.Types.StructType.of(field))
+                .keySet();
+        if (ids.stream().noneMatch(taken::contains)) {
+            taken.addAll(ids);
+            columns.put(field.fieldId(), NestedField.optional(field.fieldId(), "#" + field.fieldId(), field.type()));
+        } else if (field.type().isStructType()) {
+            field.type().asStructType().fields().forEach(inner -> addUnlessTaken(inner, columns, taken));
+        }
     }
 
     static SourceLayout parse(String described) {
@@ -117,40 +126,19 @@ record SourceLayout(
                                     .asMappedFields()
                             : null,
                     layout.path("dropped").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
+                    layout.path("defaulted").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
                     layout.path("spelled").asBoolean(),
                     KeyHash.of(described.getBytes(StandardCharsets.UTF_8)));
         });
     }
 
-    /** Leaves out what only concerns writers: which fields are required, and their defaults for new rows. */
-    static List<Column> optionalColumns(org.apache.iceberg.Schema schema) {
-        ObjectNode json = (ObjectNode) Json.parse(SchemaParser.toJson(schema));
-        json.remove("identifier-field-ids");
-        json.findParents("write-default").forEach(field -> ((ObjectNode) field).remove("write-default"));
-        for (String flag : List.of("required", "element-required", "value-required")) {
-            json.findParents(flag).forEach(field -> ((ObjectNode) field).put(flag, false));
-        }
-        replaceTypes(json);
-        return IcebergSchemas.columnsOf(SchemaParser.fromJson(json));
-    }
-
-    /** Three types that tables of our own lack are read as what their files store. */
-    private static void replaceTypes(JsonNode json) {
-        for (String role : List.of("type", "element", "key", "value")) {
-            String type = json.path(role).asText();
-            if (type.matches("time|timestamp(tz)?_ns|fixed.*")) {
-                ((ObjectNode) json).put(role, type.startsWith("fixed") ? "binary" : "long");
-            }
-        }
-        json.forEach(SourceLayout::replaceTypes);
-    }
-
     Column flatColumn(int id) {
         NestedField field = everyColumn.asStruct().field(id);
-        if (field == null || field.type().isNestedType()) {
-            throw ErrorCode.INVALID.error("Cannot apply equality deletes on field " + id
-                    + ": it is nested, or in no schema of the source. Rewrite the data files that they apply to.");
+        if (field == null || field.type().isNestedType() || defaulted.contains(id)) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot apply equality deletes on field " + id
+                            + ": it is nested, has a default value, or is in no schema of the source. Rewrite the data files that they apply to.");
         }
-        return optionalColumns(new org.apache.iceberg.Schema(field)).getFirst();
+        return SourceColumns.of(new org.apache.iceberg.Schema(field)).readable().getFirst();
     }
 }

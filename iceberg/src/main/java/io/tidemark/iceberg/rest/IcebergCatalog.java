@@ -433,11 +433,11 @@ public final class IcebergCatalog {
     }
 
     private Reply plan(Call call) {
+        JsonNode request = PreferredPredicates.inOlderForm(call.json());
         if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {
-            return Reply.of(followed.plan(call.json(), planning(call)));
+            return Reply.of(followed.plan(request, planning(call)));
         }
         CatalogTable table = tableToPlan(call);
-        JsonNode request = call.json();
         Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
         return afterRead(call, () -> ScannedSnapshot.ofPlan(table.state(), request), reply);
     }

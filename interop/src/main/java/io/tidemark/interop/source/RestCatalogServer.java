@@ -59,6 +59,8 @@ public final class RestCatalogServer implements AutoCloseable {
     private volatile boolean awayForFollowers;
     private volatile @Nullable String restrictions;
     private volatile boolean awayForFullLoads;
+    private volatile Map<String, ?> vended = Map.of();
+    private volatile @Nullable String authorization;
 
     /** The catalog's own files go into the folder, and the tables' data and manifests into the warehouse. */
     public RestCatalogServer(Path folder, String warehouse) throws IOException {
@@ -118,6 +120,15 @@ public final class RestCatalogServer implements AutoCloseable {
         restrictions = json;
     }
 
+    /** Adds these fields to a table's description, for clients that ask for credentials. */
+    public void vend(Map<String, ?> fields) {
+        vended = fields;
+    }
+
+    public @Nullable String lastAuthorizationOfAFollower() {
+        return authorization;
+    }
+
     public void forbidToFollowers(String table) {
         forbiddenEnding = "/" + table;
     }
@@ -141,6 +152,7 @@ public final class RestCatalogServer implements AutoCloseable {
         try (exchange) {
             if (exchange.getRequestHeaders().containsKey("X-Follower")) {
                 requestsOfFollowers.incrementAndGet();
+                authorization = exchange.getRequestHeaders().getFirst("Authorization");
                 String path = exchange.getRequestURI().getPath();
                 if (path.endsWith("/config")) {
                     connectionsOfFollowers.incrementAndGet();
@@ -181,6 +193,9 @@ public final class RestCatalogServer implements AutoCloseable {
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
                 default -> {
                     Object reply = CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
+                    if (exchange.getRequestHeaders().containsKey("X-Iceberg-Access-Delegation")) {
+                        yield JSON.<ObjectNode>valueToTree(reply).setAll(JSON.<ObjectNode>valueToTree(vended));
+                    }
                     yield restrictions instanceof String some
                             ? JSON.<ObjectNode>valueToTree(reply).set("read-restrictions", JSON.readTree(some))
                             : reply;

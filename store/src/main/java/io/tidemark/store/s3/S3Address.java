@@ -31,6 +31,18 @@ public record S3Address(
         this(bucket, key, endpoint, null);
     }
 
+    /** As {@link #parse}, for a file that has passed the allowed places. Its writer may have doubled a slash. */
+    public static S3Address ofFile(String uri) {
+        S3Address plain = parse(withSingleSlashes(uri));
+        return uri.contains("?") || uri.equals(withSingleSlashes(uri))
+                ? plain
+                : new S3Address(plain.bucket, uri.substring(("s3://" + plain.bucket + "/").length()), null);
+    }
+
+    public static String withSingleSlashes(String uri) {
+        return uri.lastIndexOf("//") <= "s3:".length() ? uri : uri.replaceAll("(?<!^s3:)/{2,}", "/");
+    }
+
     public static S3Address parse(String uri) {
         Matcher parts = FORM.matcher(uri);
         if (!parts.matches()) {

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -39,7 +40,7 @@ public final class S3Clients {
                         .orElse(null);
     }
 
-    static S3Client create(S3Address place) {
+    static S3Client create(S3Address place, Consumer<S3ClientBuilder> identity) {
         URI endpoint = endpointOrDefault(place.endpoint());
         S3ClientBuilder builder = S3Client.builder()
                 .region(region(endpoint == null))
@@ -62,6 +63,7 @@ public final class S3Clients {
                             .addExecutionInterceptor(new CheckReplies());
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });
+        identity.accept(builder);
         return endpoint == null
                 ? builder.crossRegionAccessEnabled(true).build()
                 : builder.endpointOverride(endpoint).forcePathStyle(true).build();

@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -43,8 +45,13 @@ public final class S3Store implements ObjectStore {
     private final S3Reads reads;
 
     public S3Store(S3Address root) {
+        this(root, client -> {});
+    }
+
+    /** @param identity may give the client other credentials and another region than the environment's */
+    public S3Store(S3Address root, Consumer<S3ClientBuilder> identity) {
         this.root = root.asFolder();
-        this.client = S3Clients.create(root);
+        this.client = S3Clients.create(root, identity);
         this.reads = new S3Reads(client);
         URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
         this.remoteHost = endpoint == null
@@ -164,7 +171,7 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<ObjectInfo> listAfter(String folder, String after, int limit) {
-        S3Address place = Locations.isUri(Locations.requireFolder(folder)) ? S3Address.parse(folder) : below(folder);
+        S3Address place = Locations.isUri(Locations.requireFolder(folder)) ? S3Address.ofFile(folder) : below(folder);
         if (limit <= 0) {
             return List.of();
         }
@@ -265,6 +272,6 @@ public final class S3Store implements ObjectStore {
     }
 
     private S3Address readable(String location) {
-        return Locations.isUri(location) ? S3Address.parse(location) : own(location);
+        return Locations.isUri(location) ? S3Address.ofFile(location) : own(location);
     }
 }

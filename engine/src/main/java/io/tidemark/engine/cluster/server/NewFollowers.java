@@ -4,13 +4,19 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.run.Layout;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Makes a table that follows an Iceberg or Delta table. It gets its name only once it has the source's current snapshot. */
@@ -22,15 +28,21 @@ public record NewFollowers(NodeContext context, Server server) {
                     + FeatureLevel.neededBy(source) + ", and the cluster is at level " + server.levelOfNewTables()
                     + ". The level rises once every node has been upgraded.");
         }
-        if (!source.delta() && !source.table().matches("[^./]+(\\.[^./]+)+")) {
-            throw ErrorCode.INVALID.error("Invalid source '" + source.table() + "': write it as namespace.name");
+        if (!source.delta()) {
+            var unused = source.levels();
         }
         FreeName vacancy = server.vacancy(table, caller);
         try {
             SourceHead head = context.sources().look(source);
             TableHeader header =
                     new TableHeader(vacancy.newId(context.scheduler()), table, head.schema(), retention, false);
-            return server.createTable(vacancy, header, List.of(new FollowCommand.BeginFollowing(source, head.uuid())));
+            List<Command> first = new ArrayList<>(List.of(new FollowCommand.BeginFollowing(source, head.uuid())));
+            // Without it, each commit of equality deletes costs a read of these columns.
+            if (!head.identifiers().isEmpty()) {
+                first.add(new CreateIndex(
+                        new IndexPlanned(header.id(), KeyIndexing.NAME, head.identifiers(), Layout.HASH, 0)));
+            }
+            return server.createTable(vacancy, header, first);
         } catch (TidemarkException e) {
             throw switch (e.code()) {
                 case NOT_READY, DAMAGED -> ErrorCode.INVALID.error(e.getMessage(), e);

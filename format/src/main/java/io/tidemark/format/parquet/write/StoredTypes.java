@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.write;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.Physical;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -41,6 +42,10 @@ public final class StoredTypes {
         elements.add(element);
         Type type = column.type();
         if (type instanceof Type.Struct struct) {
+            if (struct.fields().isEmpty()) {
+                throw ErrorCode.INVALID.error("Cannot write '" + column.name()
+                        + "' as Parquet: it is a struct with no fields. Name only other columns.");
+            }
             element.setNum_children(struct.fields().size());
             struct.fields().forEach(field -> add(field, field.name(), elements));
         } else if (type instanceof Type.ListOf list) {

@@ -1,0 +1,204 @@
+package io.tidemark.iceberg.follow;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.s3.S3Address;
+import io.tidemark.store.s3.S3Store;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.state.SourceName;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.io.StorageCredential;
+import org.apache.iceberg.io.SupportsStorageCredentials;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.regions.Region;
+
+/** Reads one place that a catalog has named: with the credentials that it vends, or with the node's own if it vends none. */
+final class NamedPlace extends ForwardingStore {
+    private static final String KEY = "s3.access-key-id";
+    private static final Duration LONGEST_USE = Duration.ofMinutes(10);
+    private static final Duration SHORTEST_USE = Duration.ofSeconds(1);
+
+    private record Access(Map<String, String> config, long sinceNanos) {}
+
+    /** Iceberg's client hands a table's configuration only to its file access. This one reads nothing. */
+    private static final class Handed extends InMemoryFileIO implements SupportsStorageCredentials {
+        private final Map<String, String> config;
+        private List<StorageCredential> credentials = List.of();
+
+        Handed(Map<String, String> config) {
+            this.config = config;
+        }
+
+        @Override
+        public void setCredentials(List<StorageCredential> given) {
+            credentials = given;
+        }
+
+        @Override
+        public List<StorageCredential> credentials() {
+            return credentials;
+        }
+    }
+
+    private final String place;
+    private final Map<String, Map<String, String>> catalogs;
+    private final Runnable findTables;
+    private final Scheduler scheduler;
+    private final Set<SourceName> tables = ConcurrentHashMap.newKeySet();
+    private final Looks<Access> renewals;
+    private final Map<List<@Nullable String>, ObjectStore> clients = new ConcurrentHashMap<>();
+    private volatile @Nullable Access access;
+    private volatile long renewNanos;
+
+    /** @param findTables adds those that have been named for this place since */
+    NamedPlace(
+            ObjectStore own,
+            String place,
+            Map<String, Map<String, String>> catalogs,
+            Runnable findTables,
+            Scheduler scheduler) {
+        super(own);
+        this.place = place;
+        this.catalogs = catalogs;
+        this.findTables = findTables;
+        this.scheduler = scheduler;
+        this.renewals = new Looks<>(scheduler, this::renew);
+    }
+
+    Set<SourceName> tables() {
+        return tables;
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return listAfter(folder, folder, limit);
+    }
+
+    @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return around(RequestKind.LIST, 0, () -> holder(folder).listAfter(folder, after, limit));
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(ObjectStore::close);
+    }
+
+    /** Credentials may be revoked, or expire unannounced. Stores say so in many ways, so any failure but an absence gets new ones. */
+    @Override
+    protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        Access used = Objects.requireNonNullElseGet(access, renewals::next);
+        if (scheduler.nanoTime() - renewNanos > 0) {
+            renewNanos = scheduler.nanoTime() + SHORTEST_USE.toNanos();
+            scheduler.start(renewals::next);
+        }
+        try {
+            return request.get();
+        } catch (TidemarkException e) {
+            if (e instanceof MissingObjectException || renewals.next().config.equals(used.config)) {
+                throw e;
+            }
+            return request.get();
+        }
+    }
+
+    @Override
+    protected ObjectStore holder(String location) {
+        Map<String, String> config = Objects.requireNonNull(access).config;
+        String endpoint = config.get("s3.endpoint");
+        String region = config.getOrDefault("client.region", config.get("s3.region"));
+        return !config.containsKey(KEY)
+                ? inner
+                : clients.computeIfAbsent(
+                        Arrays.asList(endpoint, region),
+                        _ -> new S3Store(
+                                new S3Address(
+                                        Locations.bucketOf(place), "", endpoint == null ? null : URI.create(endpoint)),
+                                client -> {
+                                    client.credentialsProvider(this::credentials);
+                                    Optional.ofNullable(region).map(Region::of).ifPresent(client::region);
+                                }));
+    }
+
+    private AwsCredentials credentials() {
+        Map<String, String> config = Objects.requireNonNull(access).config;
+        String secret = config.get("s3.secret-access-key");
+        return config.get("s3.session-token") instanceof String token
+                ? AwsSessionCredentials.create(config.get(KEY), secret, token)
+                : AwsBasicCredentials.create(config.get(KEY), secret);
+    }
+
+    private Access renew() {
+        if (access instanceof Access last && scheduler.since(last.sinceNanos).compareTo(SHORTEST_USE) < 0) {
+            return last;
+        }
+        findTables.run();
+        String why = "no table has it any more";
+        for (SourceName table : tables) {
+            try {
+                if (ask(table) instanceof Map<String, String> config) {
+                    long halfLife = config.get("s3.session-token-expires-at-ms") instanceof String end
+                            ? (Long.parseLong(end) - scheduler.nowMillis()) / 2
+                            : Long.MAX_VALUE;
+                    Access fresh = new Access(config, scheduler.nanoTime());
+                    renewNanos = fresh.sinceNanos
+                            + Duration.ofMillis(Math.clamp(halfLife, SHORTEST_USE.toMillis(), LONGEST_USE.toMillis()))
+                                    .toNanos();
+                    access = fresh;
+                    return fresh;
+                }
+            } catch (RuntimeException e) {
+                why = IcebergSources.withoutSecrets(String.valueOf(e.getMessage()));
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.error("Cannot get access to " + place + " from its catalog: " + why);
+    }
+
+    /** With a client of its own, since the one that polls asks for no credentials and may be told that nothing has changed. */
+    private @Nullable Map<String, String> ask(SourceName table) {
+        Map<String, String> properties = new HashMap<>(SourceCatalog.DEFAULTS);
+        properties.putAll(Objects.requireNonNull(catalogs.get(table.catalog())));
+        properties.put("header.X-Iceberg-Access-Delegation", "vended-credentials");
+        RESTSessionCatalog client = SourceCatalog.restClient(table.catalog(), properties, Handed::new);
+        try {
+            TableOperations loaded = ((HasTableOperations) client.loadTable(
+                            SessionCatalog.SessionContext.createEmpty(), SourceCatalog.identifierOf(table)))
+                    .operations();
+            Handed handed = (Handed) loaded.io();
+            Map<String, String> config = new HashMap<>(handed.config);
+            handed.credentials.stream()
+                    .filter(some -> place.startsWith(Locations.withPlainScheme(some.prefix())))
+                    .max(Comparator.comparingInt(some -> some.prefix().length()))
+                    .ifPresent(closest -> config.putAll(closest.config()));
+            return CatalogPlaces.placesOf(loaded.current()).anyMatch(place::equals) ? config : null;
+        } finally {
+            SourceCatalog.closeQuietly(client);
+        }
+    }
+}
