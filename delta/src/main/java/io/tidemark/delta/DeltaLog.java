@@ -7,6 +7,7 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -113,8 +114,10 @@ final class DeltaLog {
     /** That the next commit is absent means nothing unless the last one is still there. */
     private Latest advance(Latest before) {
         Commit last = before.commits.getLast();
+        CompletableFuture<Long> checkpoint = table.scheduler().fork(this::hintedCheckpoint);
         List<ObjectInfo> files = files(last.version(), last.version() + MOST_NEW_COMMITS);
         if (files.isEmpty()
+                || table.scheduler().await(checkpoint) > Commit.versionOf(files.getLast())
                 || files.size() > MOST_NEW_COMMITS
                 || Commit.versionOf(files.getFirst()) != last.version()
                 || !files.getFirst().etag().equals(last.etag())) {
@@ -130,6 +133,20 @@ final class DeltaLog {
         }
         return new Latest(
                 commits, protocol, metadata, metadata.equals(before.metadata) ? before.columns : metadata.columns());
+    }
+
+    /** A local folder is not listed, so only this shows a log that goes on after a hole. */
+    private long hintedCheckpoint() {
+        try {
+            return Locations.isFileUri(table.place())
+                    ? DeltaJson.MAPPER
+                            .readTree(table.store().get(table.below(TableFolder.LOG + "/_last_checkpoint")))
+                            .path("version")
+                            .asLong()
+                    : 0;
+        } catch (MissingObjectException | IOException absentOrHalfWritten) {
+            return 0;
+        }
     }
 
     private List<Commit> read(List<ObjectInfo> files) {

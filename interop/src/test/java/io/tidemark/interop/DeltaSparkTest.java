@@ -230,6 +230,24 @@ class DeltaSparkTest {
     }
 
     @Test
+    void aHoleInTheLogBeforeACheckpointHidesNoVersion() throws IOException {
+        sql("CREATE TABLE $ USING delta TBLPROPERTIES ('delta.checkpointInterval'='2') AS SELECT 0 AS id");
+        sql("INSERT INTO $ VALUES (1)");
+        sql("INSERT INTO $ VALUES (2)");
+        Path log = place.resolve("_delta_log");
+        Path aside = Files.move(log, place.resolve("aside"));
+        Files.createDirectory(log);
+        for (String file : List.of("0.json", "2.json", "2.checkpoint.parquet", "_last_checkpoint")) {
+            String full = file.startsWith("_") ? file : "0".repeat(19) + file;
+            Files.move(aside.resolve(full), log.resolve(full));
+            if (table == null) {
+                follow();
+            }
+        }
+        assertThat(rows(Read.latest())).hasSize(3);
+    }
+
+    @Test
     void aReplacementIsFollowedAndANewTableInItsPlaceIsNot() throws IOException {
         sql("CREATE TABLE $ USING delta AS SELECT 1 AS id");
         follow();

@@ -532,7 +532,7 @@ class FollowTest {
         source.updateSchema()
                 .addColumn("rank", Types.IntegerType.get(), Expressions.lit(5))
                 .commit();
-        assertFails(ErrorCode.NOT_READY, "'rank': default values are not supported", () -> cluster.scan(name));
+        assertFails(ErrorCode.INVALID, "'rank': a default value", () -> cluster.scan(name));
     }
 
     @Test
