@@ -140,7 +140,7 @@ final class DeltaLog {
         try {
             return Locations.isFileUri(table.place())
                     ? DeltaJson.MAPPER
-                            .readTree(table.store().get(table.below(TableFolder.LOG + "/_last_checkpoint")))
+                            .readTree(table.store().get(table.below(TableFolder.HINT)))
                             .path("version")
                             .asLong()
                     : 0;

@@ -8,6 +8,7 @@ import io.delta.kernel.internal.util.FileNames;
 import io.delta.kernel.internal.util.Utils;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectInfo;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -19,14 +20,14 @@ import java.util.function.Function;
 /**
  * The file access that Kernel gets. It only reads.
  *
- * @param find takes a path below {@link #ROOT}
+ * @param open for a file of unknown size, by its path below {@link #ROOT}
  */
-record KernelFiles(TableFolder table, Function<String, Optional<ObjectInfo>> find) implements FileIO {
+record KernelFiles(TableFolder table, Function<String, ObjectStream> open) implements FileIO {
     /** Kernel knows every table by this path, so it never spells one of ours. */
     static final String ROOT = "delta:/table";
 
     KernelFiles(TableFolder table) {
-        this(table, path -> table.store().stat(locate(table, path)));
+        this(table, path -> ObjectStream.ofWhole(table.store(), locate(table, path)));
     }
 
     static String locate(TableFolder table, String path) {
@@ -74,8 +75,14 @@ record KernelFiles(TableFolder table, Function<String, Optional<ObjectInfo>> fin
 
             @Override
             public SeekableInputStream newStream() throws IOException {
-                ObjectInfo file = size > 0 ? new ObjectInfo(locate(table, path), size, "") : existing(path);
-                return new ObjectStream(table.store(), file.location(), file.size());
+                try {
+                    return size > 0 ? new ObjectStream(table.store(), locate(table, path), size) : open.apply(path);
+                } catch (MissingObjectException e) {
+                    if (path.endsWith(TableFolder.HINT)) {
+                        throw new FileNotFoundException(e.getMessage());
+                    }
+                    throw e;
+                }
             }
         };
     }
@@ -115,6 +122,8 @@ record KernelFiles(TableFolder table, Function<String, Optional<ObjectInfo>> fin
     }
 
     private ObjectInfo existing(String path) throws FileNotFoundException {
-        return find.apply(path).orElseThrow(() -> new FileNotFoundException(path + " is missing"));
+        return table.store()
+                .stat(locate(table, path))
+                .orElseThrow(() -> new FileNotFoundException(path + " is missing"));
     }
 }

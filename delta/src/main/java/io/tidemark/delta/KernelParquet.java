@@ -43,9 +43,9 @@ record KernelParquet(TableFolder table) implements ParquetHandler {
         List<Column> columns =
                 DeltaSchema.parse(schema.toJson(), false).schema().columns();
         return files.flatMap(file -> {
-            ParquetFiles parquet = table.parquet();
-            Iterator<Object[]> rows = parquet.open(
-                            parquet.inspectUnchecked(KernelFiles.locate(table, file.getPath()), _ -> Binding.BY_NAME))
+            String location = KernelFiles.locate(table, file.getPath());
+            ParquetFiles parquet = table.parquetFor(location, file.getSize());
+            Iterator<Object[]> rows = parquet.open(parquet.inspectUnchecked(location, _ -> Binding.BY_NAME))
                     .rows(columns);
             return Utils.toCloseableIterator(
                     StreamSupport.stream(Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false)

@@ -23,6 +23,14 @@ final class ObjectStream extends SeekableInputStream {
         this.end = end;
     }
 
+    /** One request, for a small object of unknown size. */
+    static ObjectStream ofWhole(ObjectStore store, String location) {
+        byte[] bytes = store.get(location);
+        ObjectStream stream = new ObjectStream(store, location, bytes.length);
+        stream.buffer = ByteBuffer.wrap(bytes);
+        return stream;
+    }
+
     @Override
     public int read() {
         byte[] one = new byte[1];

@@ -4,7 +4,6 @@ import io.delta.kernel.defaults.engine.DefaultFileSystemClient;
 import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
 import io.delta.kernel.internal.deletionvectors.DeletionVectorStoredBitmap;
 import io.tidemark.engine.source.SourceFile;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Slice;
 import java.io.IOException;
 import java.net.URI;
@@ -61,7 +60,7 @@ record StoredVector(
                         size,
                         1);
         KernelFiles file = new KernelFiles(
-                table, _ -> Optional.of(new ObjectInfo(blob.location(), blob.offset() + size + FRAME_BYTES, "")));
+                table, _ -> new ObjectStream(table.store(), blob.location(), blob.offset() + size + FRAME_BYTES));
         RoaringBitmap positions = new RoaringBitmap();
         for (long position : new DeletionVectorStoredBitmap(vector.descriptor(), Optional.of(KernelFiles.ROOT))
                 .load(new DefaultFileSystemClient(file))

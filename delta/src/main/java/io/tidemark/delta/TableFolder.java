@@ -9,6 +9,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import java.net.URI;
@@ -25,7 +26,9 @@ import java.util.stream.Stream;
  */
 record TableFolder(String place, ImportPolicy policy, ObjectStore store, Scheduler scheduler, ReadCache cache) {
     static final String LOG = "_delta_log";
+    static final String HINT = LOG + "/_last_checkpoint";
 
+    private static final int SMALL_FILE_BYTES = 2 << 20;
     private static final int FIRST_PAGE = 32;
     private static final int LATER_PAGES = 1_000;
 
@@ -83,6 +86,16 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
 
     ParquetFiles parquet() {
         return new ParquetFiles(store, scheduler, cache);
+    }
+
+    /** For reading one file through. A small one then takes one request in place of four. */
+    ParquetFiles parquetFor(String location, long size) {
+        if (size > SMALL_FILE_BYTES) {
+            return parquet();
+        }
+        MemoryStore copy = new MemoryStore();
+        copy.put(location, store.get(location));
+        return new ParquetFiles(copy, scheduler, new ReadCache(scheduler, 0));
     }
 
     /** Small reads mostly wait, unless the store is a folder. */

@@ -125,6 +125,7 @@ class DeltaSparkTest {
         sql("CREATE TABLE $ USING delta AS SELECT 1 AS id, 'old' AS note, array(named_struct('a', 1)) AS items");
         follow();
         index("id");
+        table.createIndex(IndexDefinition.of("item", "items[].a")).awaitReady();
         sql("ALTER TABLE $ ADD COLUMN first int FIRST");
         sql("ALTER TABLE $ SET TBLPROPERTIES ('delta.columnMapping.mode'='name')");
         sql("ALTER TABLE $ RENAME COLUMN id TO number");
@@ -138,6 +139,8 @@ class DeltaSparkTest {
         assertThat(table.index("id")
                         .count(Match.equalTo(1L), Read.latest().atSnapshot(0))
                         .count())
+                .isOne();
+        assertThat(table.index("item").count(Match.equalTo(2L), Read.latest()).count())
                 .isOne();
         assertThatThrownBy(() -> rows(Read.latest().atSnapshot(0).columns("note")))
                 .hasMessageContaining("meant another");
@@ -268,6 +271,7 @@ class DeltaSparkTest {
         index("id");
         assertThat(ids("id", 1L)).containsExactly(1);
         assertThatThrownBy(() -> rows(Read.latest())).hasMessageContainingAll("'event.body'", "variant");
+        assertThat(cluster.scan(name, Read.latest().columns("event.n"))).containsExactly(List.of("1"));
         assertExact("id");
     }
 

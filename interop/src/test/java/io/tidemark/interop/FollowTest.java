@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -220,6 +221,43 @@ class FollowTest {
                 .appendFile(files.data(List.<Object[]>of(new Object[] {"Leeds"})))
                 .commit();
         assertThat(cluster.scan(name)).containsExactly(List.of("Leeds"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalityDeletesMayNameAStructsFieldEvenOneThatIsDropped(boolean indexed) {
+        Types.StructType parcel = Types.StructType.of(
+                optional(3, "number", Types.LongType.get()), optional(4, "note", Types.StringType.get()));
+        source = lake.createTable(
+                TableIdentifier.of("db", name),
+                new Schema(required(1, "id", Types.IntegerType.get()), optional(2, "parcel", parcel)));
+        files = new SourceFiles(source);
+        DataFile data = files.data(IntStream.range(0, 1000)
+                .mapToObj(id -> new Object[] {id, id == 0 ? null : Map.of("number", (long) id)})
+                .toList());
+        source.newAppend().appendFile(data).commit();
+        cluster.client
+                .follow(name, "rest", "db." + name, null)
+                .createIndex(IndexDefinition.of("id", indexed ? "parcel.number" : "id")
+                        .layout(Layout.HASH))
+                .awaitReady();
+        Consumer<Object> delete = key -> source.newRowDelta()
+                .addDeletes(
+                        files.equalityDeletes(data, List.of("parcel.number"), List.<Object[]>of(new Object[] {key})))
+                .commit();
+        delete.accept(Map.of("number", 1L));
+        Read ids = Read.latest().columns("id");
+        assertThat(cluster.scan(name, ids)).hasSize(999).doesNotContain(List.of("1"));
+        assertThat(lookUp("id", 1L, ids)).isEmpty();
+        assertThat(index("id").verify().exact()).isTrue();
+        long sound = current();
+        delete.accept(null);
+        assertFails(ErrorCode.NOT_READY, "null in a struct", () -> cluster.scan(name));
+        source.manageSnapshots().rollbackTo(sound).commit();
+        source.updateSchema().deleteColumn("parcel.number").commit();
+        cluster.client.follow("anew", "rest", "db." + name, null);
+        assertThat(cluster.scan("anew", ids)).hasSize(999);
+        await().ignoreExceptions().until(() -> cluster.scan(name, ids).size() == 999);
     }
 
     @Test

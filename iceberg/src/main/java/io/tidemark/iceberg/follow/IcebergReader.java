@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.follow;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -24,6 +25,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +94,21 @@ record IcebergReader(Manifests manifests, ObjectStore store, Scheduler scheduler
 
     @Override
     public ParquetSource inspect(SourceFile file, Schema schema) {
-        return parquet().inspectFooter(file.location(), schema, new FileBinding(file, manifests.layout())::of);
+        ParquetSource source =
+                parquet().inspectFooter(file.location(), schema, new FileBinding(file, manifests.layout())::of);
+        List<Column> inner = schema.columns().stream()
+                .filter(column -> column.path() != null)
+                .toList();
+        if (!file.holdsRows() && !inner.isEmpty()) {
+            // Iceberg's readers tell a null struct from a null in it, and a field's key does not.
+            parquet().open(source).rows(inner).forEachRemaining(key -> {
+                if (Arrays.asList(key).contains(null)) {
+                    throw ErrorCode.INVALID.error("Cannot apply " + file.location()
+                            + ": it deletes by a null in a struct. Rewrite the data files that it applies to.");
+                }
+            });
+        }
+        return source;
     }
 
     @Override

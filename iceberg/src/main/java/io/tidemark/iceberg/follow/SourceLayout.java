@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param mapping for files with no field ids
  * @param dropped the ids of the columns that some spec uses and the table no longer has
  * @param defaulted the ids of the fields that have had a default for old rows
+ * @param inner the fields of structs, which equality deletes may name too
  * @param spelled see {@link IcebergHead#layout}
  * @param hash of all this, for the keys of caches
  */
@@ -45,6 +46,7 @@ record SourceLayout(
         @Nullable MappedFields mapping,
         Set<Integer> dropped,
         Set<Integer> defaulted,
+        JsonNode inner,
         boolean spelled,
         long hash) {
     /** Changes with all that gives a file other values, or another partition, while its manifest stays the same. */
@@ -83,6 +85,10 @@ record SourceLayout(
         schemasOf(metadata)
                 .flatMap(schema -> schema.columns().stream())
                 .forEach(field -> addUnlessTaken(field, latest, taken));
+        // A nested field that was dropped is in none of those, and old files may be partitioned by it.
+        partitionSources(metadata)
+                .flatMap(id -> schemasOf(metadata).flatMap(schema -> Stream.ofNullable(schema.findField(id))))
+                .forEach(field -> addUnlessTaken(field, latest, taken));
         ObjectNode layout = Json.object()
                 .put("schema", SchemaParser.toJson(new org.apache.iceberg.Schema(List.copyOf(latest.values()))))
                 .put("spelled", spelled)
@@ -93,20 +99,36 @@ record SourceLayout(
                         .filter(id -> schema.findField(id).initialDefaultLiteral() != null))
                 .distinct()
                 .forEach(layout.putArray("defaulted")::add);
+        ObjectNode inner = layout.putObject("inner");
+        schemasOf(metadata)
+                .flatMap(schema -> schema.columns().stream())
+                .forEach(field -> describeInner(field, List.of(), inner));
+        metadata.schema().columns().forEach(flattened -> inner.remove("#" + flattened.fieldId()));
         ArrayNode specs = layout.putArray("specs");
         metadata.specs().forEach(spec -> specs.add(PartitionSpecParser.toJson(spec)));
         return layout.toString();
     }
 
-    /** A struct may have lost a field that old partitions use, and a replacement may give a field's id to a column. */
+    /** A replacement may give the id of a struct's field to a column. */
     private static void addUnlessTaken(NestedField field, Map<Integer, NestedField> columns, Set<Integer> taken) {
         Set<Integer> ids = TypeUtil.indexById(org.apache.iceberg.types.Types.StructType.of(field))
                 .keySet();
         if (ids.stream().noneMatch(taken::contains)) {
             taken.addAll(ids);
             columns.put(field.fieldId(), NestedField.optional(field.fieldId(), "#" + field.fieldId(), field.type()));
-        } else if (field.type().isStructType()) {
-            field.type().asStructType().fields().forEach(inner -> addUnlessTaken(inner, columns, taken));
+        }
+    }
+
+    /** The flat fields that lie in structs and in no list or map, with the ids that lead to them. */
+    private static void describeInner(NestedField field, List<Integer> around, ObjectNode inner) {
+        List<Integer> path =
+                Stream.concat(around.stream(), Stream.of(field.fieldId())).toList();
+        if (field.type().isStructType()) {
+            field.type().asStructType().fields().forEach(child -> describeInner(child, path, inner));
+        } else if (!around.isEmpty() && field.type().isPrimitiveType() && !inner.has("#" + field.fieldId())) {
+            path.forEach(inner.putObject("#" + field.fieldId())
+                    .put("type", field.type().toString())
+                    .putArray("path")::add);
         }
     }
 
@@ -127,18 +149,36 @@ record SourceLayout(
                             : null,
                     layout.path("dropped").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
                     layout.path("defaulted").valueStream().map(JsonNode::asInt).collect(Collectors.toSet()),
+                    layout.path("inner"),
                     layout.path("spelled").asBoolean(),
                     KeyHash.of(described.getBytes(StandardCharsets.UTF_8)));
         });
     }
 
     Column flatColumn(int id) {
-        NestedField field = everyColumn.asStruct().field(id);
-        if (field == null || field.type().isNestedType() || defaulted.contains(id)) {
+        JsonNode nested = inner.path("#" + id);
+        NestedField field = nested.isMissingNode()
+                ? everyColumn.asStruct().field(id)
+                : NestedField.optional(
+                        id,
+                        "#" + id,
+                        org.apache.iceberg.types.Types.fromPrimitiveString(
+                                nested.path("type").asText()));
+        List<Column.Step> path = nested.path("path")
+                .valueStream()
+                .map(step -> new Column.Step(step.asInt(), "#" + step, false))
+                .toList();
+        if (field == null
+                || !field.type().isPrimitiveType()
+                || defaulted.contains(id)
+                || path.stream().map(Column.Step::id).anyMatch(defaulted::contains)) {
             throw ErrorCode.INVALID.error(
                     "Cannot apply equality deletes on field " + id
-                            + ": it is nested, has a default value, or is in no schema of the source. Rewrite the data files that they apply to.");
+                            + ": it is not flat, lies in a list or a map, has a default value, or is in no schema of the source. Rewrite the data files that they apply to.");
         }
-        return SourceColumns.of(new org.apache.iceberg.Schema(field)).readable().getFirst();
+        Column flat = SourceColumns.of(new org.apache.iceberg.Schema(field))
+                .readable()
+                .getFirst();
+        return path.isEmpty() ? flat : new Column(id, flat.name(), flat.type(), false, path);
     }
 }

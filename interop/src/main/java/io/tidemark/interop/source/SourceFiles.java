@@ -38,8 +38,10 @@ public record SourceFiles(Table table) {
     public DeleteFile equalityDeletes(DataFile beside, List<String> columns, List<Object[]> keys) {
         org.apache.iceberg.Schema named = table.schema().select(columns);
         return deletes(beside, write(named, keys))
-                .ofEqualityDeletes(
-                        named.columns().stream().mapToInt(NestedField::fieldId).toArray())
+                .ofEqualityDeletes(columns.stream()
+                        .map(named::findField)
+                        .mapToInt(NestedField::fieldId)
+                        .toArray())
                 .build();
     }
 
