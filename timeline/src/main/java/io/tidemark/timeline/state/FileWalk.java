@@ -34,7 +34,7 @@ final class FileWalk extends Spliterators.AbstractSpliterator<DataFile> {
         }
         FilePage paged = pageOfNext();
         if (nextLoose instanceof DataFile file) {
-            int order = paged == null ? -1 : Long.compare(file.id(), paged.idAt(place)) * (descending ? -1 : 1);
+            long order = paged == null ? -1 : (file.id() - paged.idAt(place)) * (descending ? -1 : 1);
             if (order == 0) {
                 step();
             }
