@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             StoresCommand.class,
             CustomerCommand.class,
             BuildCommand.class,
+            WriteCommand.class,
             RiseCommand.class,
             AnalystCommand.class,
             LookupCommand.class,
