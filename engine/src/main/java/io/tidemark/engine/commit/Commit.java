@@ -120,6 +120,7 @@ public record Commit(
 
     private long loadAndRecord(Leadership leader, Ledger.Claim idAlone, CommitCopies.Copy copy, Runnable ifRecorded) {
         Term term = leader.term();
+        term.sequencer().expectChange();
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;

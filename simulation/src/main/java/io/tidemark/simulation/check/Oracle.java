@@ -29,6 +29,7 @@ import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the one true history of a table: the first bytes that ever landed in each slot of its log. It checks every
+ * Knows the one true history of a table: the first bytes that ever landed in each slot of its log, or in its copy. It checks every
  * record and every deletion as it happens, and judges what clients are told.
  */
 public final class Oracle implements StoreWatcher {
@@ -67,6 +68,7 @@ public final class Oracle implements StoreWatcher {
     private final List<BiConsumer<Change, TableState>> watchers = new ArrayList<>();
     private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
+    private byte @Nullable [] onlyCopied;
     private @Nullable ModelSource source;
     private long acknowledged;
 
@@ -266,10 +268,18 @@ public final class Oracle implements StoreWatcher {
     public void stored(String location, byte[] bytes) {
 
         long slot = Long.parseLong(location.substring(location.lastIndexOf('/') + 1));
+        boolean copy = !location.contains("/slots/");
         if (slot <= slots) {
-            world.reach(RarePath.TRIMMED_SLOT_WON_AGAIN);
+            if (!copy && slot == slots && onlyCopied != null) {
+                Violation.unless(Arrays.equals(onlyCopied, bytes), () -> "Slot " + slot + " is not what its copy was");
+                onlyCopied = null;
+            } else {
+                world.reachIf(!copy, RarePath.TRIMMED_SLOT_WON_AGAIN);
+            }
             return;
         }
+        Violation.unless(onlyCopied == null, () -> "Slot " + slot + " follows one that has only a copy");
+        onlyCopied = copy ? bytes : null;
         Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
         Batch batch = TableLog.decode(bytes, location);
         world.reachIf(

@@ -10,14 +10,18 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Batch;
+import io.tidemark.timeline.log.SlotCopies;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /** An oracle for each table that was ever created. Each sees the changes to its own table's objects, whoever makes them. */
 public final class Oracles implements StoreWatcher {
+    private static final Pattern COPY = Pattern.compile("witness/[^/]+/copies/[0-9]+");
+
     private final World world;
     private final ObjectStore objects;
     private final ReadCache auditCache;
@@ -51,6 +55,8 @@ public final class Oracles implements StoreWatcher {
         if (location.contains("/slots/")) {
             byId.computeIfAbsent(tableIdIn(location), _ -> oracleOf(TableLog.decode(bytes, location)))
                     .stored(location, bytes);
+        } else if (COPY.matcher(location).matches() && !SlotCopies.isClaim(bytes.length)) {
+            of(tableIdIn(location)).stored(location, bytes);
         }
     }
 

@@ -13,6 +13,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.SlotNotes;
 import io.tidemark.timeline.log.TableLog;
@@ -40,6 +41,7 @@ final class Setbacks {
     private final Map<String, SlotNotes.Note> notesOnDisk = new HashMap<>();
     private boolean separateLog;
     private boolean mainTakesPuts = true;
+    private Duration witnessDelay = Duration.ZERO;
 
     private final ObjectStore store = new ForwardingStore(objects) {
         @Override
@@ -52,6 +54,9 @@ final class Setbacks {
         public boolean putIfAbsent(String location, byte[] bytes) {
             if (!mainTakesPuts && !location.startsWith("log/")) {
                 throw ErrorCode.UNAVAILABLE.error("The main store is full");
+            }
+            if (location.contains("witness/")) {
+                scheduler.sleep(witnessDelay);
             }
             return super.putIfAbsent(location, bytes);
         }
@@ -71,7 +76,12 @@ final class Setbacks {
     void tryOne() {
         separateLog = dice.nextBoolean();
         new TableLog(store, header.id()).create(header, scheduler.nowMillis());
-        dice.oneOf(List.<Runnable>of(this::restore, this::loseSlotAtOnce, this::loseSlotAndWitnesses))
+        dice.oneOf(List.<Runnable>of(
+                        this::restore,
+                        this::loseSlotAtOnce,
+                        this::loseUnwitnessedSlot,
+                        this::outliveATrim,
+                        this::loseSlotAndWitnesses))
                 .run();
     }
 
@@ -110,6 +120,35 @@ final class Setbacks {
         mainTakesPuts = true;
     }
 
+    private void loseUnwitnessedSlot() {
+        Timeline follower = timeline(SlotNotes.NONE);
+        try (Sequencer sequencer = lead(timeline(SlotNotes.NONE), 0)) {
+            follower.fresh();
+            witnessDelay = Duration.ofMillis(200);
+            long acknowledged = scheduler
+                    .await(sequencer.submit(new Fenced("server"), Duration.ZERO))
+                    .instant();
+            loseNewestSlot();
+            Violation.unless(
+                    follower.fresh().state().instant() == acknowledged,
+                    () -> "A log without its last slot was taken for whole");
+        } catch (DamagedObjectException witnessed) {
+            // Once the witness has landed, the loss is reported.
+        }
+    }
+
+    /** All within a gap, so the deposed sequencer has no reason to look first. */
+    private void outliveATrim() {
+        try (Sequencer deposed = lead(timeline(SlotNotes.NONE), 0)) {
+            Timeline successor = timeline(SlotNotes.NONE);
+            record(successor, 0);
+            successor.log().keepOnlyACheckpoint(successor.known());
+            Violation.unless(
+                    !Client.succeeds(() -> scheduler.await(deposed.submit(new Fenced("server"), Duration.ZERO))),
+                    () -> "A deposed sequencer acknowledged a record in a trimmed slot");
+        }
+    }
+
     private void loseSlotAndWitnesses() {
         run();
         loseNewestSlot();
@@ -141,9 +180,13 @@ final class Setbacks {
     }
 
     private long record(Timeline timeline, long firstInstant) {
-        try (Sequencer sequencer = Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server", firstInstant)) {
+        try (Sequencer sequencer = lead(timeline, firstInstant)) {
             return sequencer.state().instant();
         }
+    }
+
+    private Sequencer lead(Timeline timeline, long firstInstant) {
+        return Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server", firstInstant);
     }
 
     private Timeline timeline(SlotNotes notes) {

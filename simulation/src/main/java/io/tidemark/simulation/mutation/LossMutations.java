@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The rules that keep a lost object from being taken for "none". */
 final class LossMutations {
-    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("Sequencer", "!timeline.hadReached(slot)", "true");
+    static final Edit NO_LOOK_BEHIND_THE_SLOT = new Edit("SlotWriter", "!timeline.hadReached(slot)", "true");
 
     static final List<Mutation> ALL = List.of(
             new Mutation(
@@ -22,7 +22,7 @@ final class LossMutations {
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",
                     "Wait for none",
-                    new Edit("Sequencer", "witness.equals(log.nearWitness())", "false")),
+                    new Edit("SlotWriter", "witness.equals(log.nearWitness())", "false")),
             new Mutation(
                     "slot-notes",
                     "A log that ends before a server's own note is damaged",
@@ -67,7 +67,7 @@ final class LossMutations {
                             "writer-checkpoint",
                             "After a gap, the sequencer checks that no checkpoint has passed its slot",
                             "Lose no fence, and don't look behind the slot; go by the boundaries alone",
-                            new Edit("Sequencer", "log.latestCheckpointSlot() < slot", "true"))
+                            new Edit("SlotWriter", "log.latestCheckpointSlot() < slot", "true"))
                     .after(NO_LOOK_BEHIND_THE_SLOT, new Edit("Losses", ", this::loseFence", "")),
             new Mutation(
                     "lost-fence",

@@ -42,9 +42,9 @@ final class Mutations {
                             "writer-boundary",
                             "The sequencer checks the boundary after each put",
                             "Lose no objects, and make no checks after a gap; reply without that check",
-                            new Edit("Sequencer", "Optional.of(log.trusts(slot))", "Optional.of(true)"))
+                            new Edit("SlotWriter", "Optional.of(log.trusts(slot))", "Optional.of(true)"))
                     .after(
-                            new Edit("Sequencer", "(gap &&", "(false &&"),
+                            new Edit("SlotWriter", "(gap &&", "(false &&"),
                             LossMutations.NO_LOOK_BEHIND_THE_SLOT,
                             new Edit("Ending", "new Losses(cluster, client).tryOne();", "")),
             new Mutation(
@@ -52,7 +52,7 @@ final class Mutations {
                     "An overdue log put counts only once one of its copies is answered",
                     "Take it for won",
                     new Edit(
-                            "Sequencer",
+                            "SlotWriter",
                             "first = first.applyToEither(scheduler.fork(request), answer -> answer);",
                             "first = CompletableFuture.completedFuture(Optional.of(true));")),
             new Mutation(
@@ -292,6 +292,7 @@ final class Mutations {
                     TermMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
+                    CopyMutations.ALL,
                     GrowthMutations.ALL,
                     PageMutations.ALL,
                     EvidenceMutations.ALL,

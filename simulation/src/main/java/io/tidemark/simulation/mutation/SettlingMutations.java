@@ -122,7 +122,7 @@ final class SettlingMutations {
                     "carry",
                     "Compaction carries its inputs' later deletes over to its output",
                     "Give the output no vector",
-                    new Edit("Compaction", "written.entries(), carried)", "written.entries(), null)")),
+                    new Edit("Compaction", "carried == null ?", "true ?")),
             new Mutation(
                             "carry-floor",
                             "Its output commits only while the tail has every later commit",

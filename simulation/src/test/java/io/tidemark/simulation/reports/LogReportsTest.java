@@ -71,6 +71,7 @@ class LogReportsTest {
             Machine successor =
                     story.cluster.servers().get(1 - story.cluster.servers().indexOf(old));
             Write write = story.request(story.upload(story.spec(), row(6, "late")));
+            Hold copy = story.hold(Story.COPY_OF_A_SLOT);
             Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
             CompletableFuture<Long> late =
                     story.meanwhile(writer -> writer.through(old).commit(write));
@@ -81,6 +82,7 @@ class LogReportsTest {
             IntStream.rangeClosed(7, 9).forEach(id -> story.write(row(id, "a")));
             long cleaned = story.client.execute(new Clean(null, false));
             assertThat(story.cluster.stores(slot)).isFalse();
+            copy.release();
             put.release();
             old.process().resume();
 
@@ -93,6 +95,28 @@ class LogReportsTest {
                 assertThat(story.equalTo("tag", "late")).containsExactly(6);
                 assertThat(story.equalTo("tag", "a")).containsExactly(7, 8, 9);
             }
+        });
+    }
+
+    @Test
+    void aCommitOfWhichOnlyTheCopyLandedIsKeptByTheSuccessor() {
+        Story.tell(TAGGED, story -> {
+            story.build(Layout.SORTED, "tag");
+            story.client.process().sleep(Duration.ofSeconds(2));
+            Machine old = story.cluster.sequencer();
+            Write write = story.request(story.upload(story.spec(), row(6, "late")));
+            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            story.meanwhile(writer -> Client.succeeds(() -> writer.through(old).commit(write)));
+            String slot = put.awaitCaught(story.client.process()).subject();
+            story.await(
+                    "the copy",
+                    () -> story.cluster.oracle().model().instantOf(write).isPresent());
+            old.crash();
+
+            story.write(row(7, "late"));
+
+            assertThat(story.cluster.stores(slot)).isTrue();
+            assertThat(story.equalTo("tag", "late")).containsExactly(6, 7);
         });
     }
 }

@@ -4,6 +4,7 @@ import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.LimitIndex;
@@ -105,12 +106,29 @@ class ProgressTest {
         });
     }
 
+    @Test
+    void aCopyThatHangsDoesNotStretchALockedStep() {
+        Story.tell(1, APPENDING, Retention.DEFAULT, NO_UPKEEP, story -> {
+            story.write(row(1, "a"));
+            story.hold(Story.COPY_OF_A_SLOT);
+            story.build(Layout.SORTED, "tag");
+
+            assertThat(story.state().index("tag").lockTimes().planMillis()).isBetween(250.0, 999.0);
+        });
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"PUT_IF_ABSENT", "READ"})
     void oneRequestThatHangsDoesNotStretchALockedStep(Call.Verb verb) {
         Story.tell(1, APPENDING, Retention.DEFAULT, NO_UPKEEP, story -> {
             story.write(row(1, "a"));
             String sequencer = story.cluster.sequencer().name();
+            if (verb == Call.Verb.READ) {
+                // The boundary is read only for a slot that has no copy.
+                story.cluster
+                        .faults()
+                        .refuse(Story.COPY_OF_A_SLOT, _ -> ErrorCode.UNAVAILABLE.error("No copy"), Duration.ofDays(1));
+            }
             Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
             CompletableFuture<Long> plan = story.meanwhile(operator -> operator.plan("tag", List.of("tag"), null, 0));
             story.reach(put);

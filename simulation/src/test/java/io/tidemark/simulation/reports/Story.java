@@ -47,6 +47,9 @@ final class Story {
     /** Tables of these two columns, with {@code id} as the key, serve most reports. */
     static final Schema TAGGED = schema(List.of("id"), "id int", "tag string");
 
+    static final Predicate<Call> COPY_OF_A_SLOT =
+            call -> call.verb() == Call.Verb.PUT_IF_ABSENT && call.subject().matches("witness/.*/copies/.*");
+
     private static final int SEEDS = 5;
     private static final Settings NO_BACKGROUND_UPKEEP =
             Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000"));

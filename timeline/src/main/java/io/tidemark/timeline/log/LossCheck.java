@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,6 @@ final class LossCheck {
     /** Reads and takeovers then do without the main store while it is away. */
     private final boolean separateStore;
 
-    private final AtomicLong mustReach = new AtomicLong();
     private volatile @Nullable Note recalled;
     private volatile OptionalLong lostInstant = OptionalLong.empty();
     private volatile boolean hasWitness;
@@ -54,7 +53,7 @@ final class LossCheck {
     }
 
     long mustReach() {
-        return mustReach.get();
+        return log.reached().get();
     }
 
     void beforeLoading() {
@@ -140,12 +139,16 @@ final class LossCheck {
     }
 
     /**
-     * Starts to ask whether a slot that was just found absent has a witness. Running the result waits for the answer. If it
+     * Starts to ask whether a slot that was just found absent has a witness or a copy. Running the result waits for the answer. If it
      * has, it was lost or has been written since, and only reading it again tells which.
      */
     Runnable askAboutAbsent(long slot) {
         Runnable ask = () -> {
-            if (log.nearWitness().has(slot)) {
+            List<BooleanSupplier> signs = List.of(
+                    () -> log.nearWitness().has(slot), () -> log.copies().has(slot));
+            if (scheduler
+                    .map(signs, log.nearWitness().isNear() ? 1 : signs.size(), BooleanSupplier::getAsBoolean)
+                    .contains(true)) {
                 reachAtLeast(slot);
             }
         };
@@ -216,7 +219,7 @@ final class LossCheck {
     }
 
     private void reachAtLeast(long slot) {
-        mustReach.accumulateAndGet(slot, Math::max);
+        log.reached().accumulateAndGet(slot, Math::max);
     }
 
     private boolean isWithin(@Nullable Long nanos, Duration period) {

@@ -16,15 +16,12 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,12 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int MAX_BATCH_CHANGES = 1024;
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
-
-    /** Soon enough that a locked step with one slow request still ends within a second. */
-    private static final Duration OVERDUE = Duration.ofMillis(300);
-
-    private static final int PUT_BYTES_PER_MILLI = 5000;
     private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
 
     private record Request(
@@ -75,7 +66,7 @@ public final class Sequencer implements AutoCloseable {
     private final long startMillis;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Signal changes = new Signal();
-    private final List<WitnessWriter> witnesses;
+    private final SlotWriter slots;
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
@@ -90,10 +81,7 @@ public final class Sequencer implements AutoCloseable {
         this.head = head;
         this.inheritedInstant = head.state().instant();
         this.startMillis = scheduler.nowMillis();
-        TableLog log = timeline.log();
-        this.witnesses = log.witnesses().stream()
-                .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
-                .toList();
+        this.slots = new SlotWriter(timeline, scheduler, ended);
     }
 
     /** Writes a fence in the slot after {@code end}. Throws {@code unavailable} if another writer gets there first. */
@@ -165,6 +153,11 @@ public final class Sequencer implements AutoCloseable {
         }
         sleeper.complete(null);
         return request.reply();
+    }
+
+    /** A change is about to come, so the checks that a quiet spell calls for can run while it is prepared. */
+    public void expectChange() {
+        slots.lookAhead(head);
     }
 
     /** Makes everything queued so far durable, and confirms that nobody else has written since. */
@@ -255,7 +248,7 @@ public final class Sequencer implements AutoCloseable {
         writingSinceNanos = OptionalLong.of(startNanos);
         // A refusal rests on the state too, so even a batch with no record must show that this is still the log's end.
         boolean durable = changes.isEmpty()
-                ? promptly(() -> Optional.of(timeline.fresh().slot() == head.slot()))
+                ? slots.isTheEnd(head)
                 : append(
                         new Batch(scheduler.uniqueName(), head.token(), timeMillis, changes, callers),
                         requests.getFirst().encoded(),
@@ -270,83 +263,15 @@ public final class Sequencer implements AutoCloseable {
     }
 
     private boolean append(Batch batch, @Nullable EncodedChange encoded, TableState after) {
-        TableLog log = timeline.log();
-        long slot = head.slot() + 1;
         byte[] bytes = encoded == null ? TableLog.encode(batch) : TableLog.encode(batch, encoded);
-        long putNanos = scheduler.nanoTime();
-        // In a gap another server may have taken over, and the store may have lost its fence. The put would hide that.
-        boolean looks = isGapSince(lastPutNanos);
-        if (looks && !isFirstAt(slot)) {
+        Head next = new Head(head.slot() + 1, batch.token(), after);
+        if (!slots.write(head, next, bytes)) {
             return false;
         }
-        // An earlier try that timed out may have landed, so a taken slot is read to see whose it is.
-        boolean won = persistently(() -> firstAnswer(
-                OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
-                () -> log.tryWrite(slot, bytes)
-                        ? Optional.of(true)
-                        : log.read(slot).map(stored -> Arrays.equals(stored, bytes))));
-        // A pause may also fall between that look and the put.
-        if (!won || (isGapSince(looks ? OptionalLong.of(putNanos) : lastPutNanos) && !isFirstAt(slot))) {
-            return false;
-        }
-        Head next = new Head(slot, batch.token(), after);
-        log.note(next);
-        List<Runnable> awaitWitnesses =
-                witnesses.stream().map(witness -> witness.begin(slot)).toList();
-        // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
-        boolean gap = isGapSince(lastPutNanos);
-        if (!promptly(() -> Optional.of(log.trusts(slot)))
-                || (gap && !promptly(() -> Optional.of(log.latestCheckpointSlot() < slot)))) {
-            return false;
-        }
-        awaitWitnesses.forEach(Runnable::run);
-        lastPutNanos = OptionalLong.of(putNanos);
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
         head = next;
         timeline.publish(head);
         return true;
-    }
-
-    private boolean isGapSince(OptionalLong nanos) {
-        return nanos.isEmpty() || scheduler.since(nanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
-    }
-
-    private boolean isFirstAt(long slot) {
-        return promptly(() -> Optional.of(!timeline.hadReached(slot)));
-    }
-
-    private boolean promptly(Supplier<Optional<Boolean>> question) {
-        return persistently(() -> firstAnswer(OVERDUE, question));
-    }
-
-    /** Sends another copy of an overdue request, at ever longer intervals. All are the same, so any answer will do. */
-    private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> request) {
-        CompletableFuture<Optional<Boolean>> first = scheduler.fork(request);
-        for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
-            if (ended.isDone()) {
-                return Optional.empty();
-            }
-            first = first.applyToEither(scheduler.fork(request), answer -> answer);
-        }
-        return scheduler.await(first);
-    }
-
-    /** Asks until the store gives an answer, or returns false once closed. */
-    private boolean persistently(Supplier<Optional<Boolean>> question) {
-        while (!ended.isDone()) {
-            try {
-                Optional<Boolean> answer = question.get();
-                if (answer.isPresent()) {
-                    return answer.get();
-                }
-            } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE) {
-                    throw e;
-                }
-            }
-            scheduler.sleep(RETRY_PAUSE);
-        }
-        return false;
     }
 
     private static TidemarkException deposed() {

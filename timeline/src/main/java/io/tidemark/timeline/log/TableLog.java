@@ -64,6 +64,7 @@ public final class TableLog {
     private final String boundaries;
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
     private final AtomicLong distrustedThrough = new AtomicLong();
+    private final AtomicLong reached = new AtomicLong();
     private final Witness witness;
     private final Witness nearWitness;
     private final String tableId;
@@ -193,6 +194,7 @@ public final class TableLog {
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         pages.trim(checkpointSlot, thorough);
+        copies().forgetThrough(checkpointSlot);
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
@@ -229,7 +231,8 @@ public final class TableLog {
     public boolean isTrimmedBy(long through, String location) {
         return location.startsWith(slots)
                 ? number(location) <= through
-                : location.startsWith(checkpoints) && slotOf(location) < through;
+                : copies().isThrough(through, location)
+                        || (location.startsWith(checkpoints) && slotOf(location) < through);
     }
 
     /** Whether a location is that of a page which neither this state nor a later one has. */
@@ -272,6 +275,15 @@ public final class TableLog {
         return nearWitness;
     }
 
+    SlotCopies copies() {
+        return nearWitness.copies();
+    }
+
+    /** The highest slot that is known to have been decided. */
+    AtomicLong reached() {
+        return reached;
+    }
+
     List<Witness> witnesses() {
         return Stream.of(nearWitness, witness).distinct().toList();
     }
@@ -307,6 +319,24 @@ public final class TableLog {
     }
 
     Optional<byte[]> read(long slot) {
+        return stored(slot).or(() -> slot <= reached.get() ? fromItsCopy(slot) : Optional.empty());
+    }
+
+    /** A copy stands in only while its slot may still be on its way. One that is known to have been stored is lost. */
+    private Optional<byte[]> fromItsCopy(long slot) {
+        return copies().read(slot)
+                .filter(_ -> !copies().has(slot + 1) && nearWitness.highest() < slot)
+                .or(() -> stored(slot));
+    }
+
+    /** For a successor, since the last sequencer may have stored only the copy. */
+    void storeFromItsCopy(long slot) {
+        if (!exists(slot)) {
+            copies().read(slot).ifPresent(batch -> tryWrite(slot, batch));
+        }
+    }
+
+    Optional<byte[]> stored(long slot) {
         try {
             return Optional.of(store.get(slot(slot)));
         } catch (MissingObjectException absent) {
@@ -485,12 +515,12 @@ public final class TableLog {
         return digits(COUNTDOWN_START - number);
     }
 
-    private static String digits(long number) {
+    static String digits(long number) {
         String text = Long.toString(number);
         return "0".repeat(NUMBER_DIGITS - text.length()) + text;
     }
 
-    private static long number(String location) {
+    static long number(String location) {
         return Long.parseLong(location.substring(location.length() - NUMBER_DIGITS));
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import java.util.stream.Stream;
 
 /**
  * Says how far a numbered series of objects has come, since the loss of its newest leaves no gap. The name
@@ -44,10 +45,7 @@ public final class Witness {
 
     /** Zero for a series that only releases up to 0.3.0 have written. */
     long highest() {
-        return store.list(folder, 1).stream()
-                .mapToLong(entry -> TableLog.countedDown(entry.location()))
-                .max()
-                .orElse(0);
+        return entries(1).mapToLong(TableLog::countedDown).max().orElse(0);
     }
 
     /** Cheaper than {@link #highest}, which is a listing. */
@@ -57,11 +55,21 @@ public final class Witness {
 
     /** The highest entry always stays. */
     void forgetThrough(long number) {
-        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+        store.delete(entries(Integer.MAX_VALUE)
                 .skip(1)
-                .map(ObjectInfo::location)
                 .filter(entry -> TableLog.countedDown(entry) <= number)
                 .toList());
+    }
+
+    /** The highest first. Copies are listed after all of them. */
+    private Stream<String> entries(int limit) {
+        return store.list(folder, limit).stream()
+                .map(ObjectInfo::location)
+                .filter(entry -> !entry.startsWith(folder + SlotCopies.FOLDER));
+    }
+
+    SlotCopies copies() {
+        return new SlotCopies(store, folder);
     }
 
     boolean isNear() {

@@ -7,11 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a log's {@link Witness} up with one sequencer, one put at a time. No commit fails for it. */
+/** Keeps a log's {@link Witness} up with one sequencer. No commit fails for it. */
 final class WitnessWriter {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessWriter.class);
-    private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
+    static final Duration LONGEST_WAIT = Duration.ofMillis(250);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+    private static final int MOST_PUTS = 8;
     private static final int ENTRIES_PER_TIDYING = 64;
 
     /** A reader that has seen the end within {@link LossCheck#GAP} asks for one entry by its name. */
@@ -26,7 +27,10 @@ final class WitnessWriter {
 
     private long wanted;
     private long untidyEntries;
-    private boolean writing;
+    private long begun;
+    private long highestNoted;
+    private int writing;
+    private volatile boolean overdue;
     private boolean tidying;
 
     WitnessWriter(Witness witness, boolean awaited, Scheduler scheduler, CompletableFuture<?> ended) {
@@ -40,14 +44,20 @@ final class WitnessWriter {
     Runnable begin(long slot) {
         synchronized (this) {
             wanted = slot;
-            if (writing) {
+            if (writing > 0 && (overdue || !awaited || writing == MOST_PUTS)) {
                 return () -> {};
             }
-            writing = true;
+            writing++;
+            overdue = false;
+            begun = slot;
         }
         CompletableFuture<Boolean> tried = new CompletableFuture<>();
         scheduler.start(() -> catchUp(slot, tried));
-        return awaited ? () -> scheduler.awaitDone(tried, LONGEST_WAIT) : () -> {};
+        return () -> {
+            if (awaited && !scheduler.awaitDone(tried, LONGEST_WAIT)) {
+                overdue = true;
+            }
+        };
     }
 
     private void catchUp(long first, CompletableFuture<Boolean> tried) {
@@ -56,8 +66,11 @@ final class WitnessWriter {
         while (more) {
             boolean noted = attempt(slot);
             synchronized (this) {
-                more = wanted > slot || (!noted && !ended.isDone());
-                writing = more;
+                highestNoted = noted ? Math.max(highestNoted, slot) : highestNoted;
+                more = wanted > begun || (!noted && slot == begun && !ended.isDone());
+                writing -= more ? 0 : 1;
+                overdue = overdue || !noted;
+                begun = wanted;
                 slot = wanted;
                 untidyEntries += noted ? 1 : 0;
             }
@@ -78,7 +91,7 @@ final class WitnessWriter {
             }
             tidying = true;
             untidyEntries = 0;
-            through = wanted;
+            through = highestNoted;
         }
         scheduler.start(() -> tidyLater(through));
     }
@@ -88,6 +101,9 @@ final class WitnessWriter {
             return;
         }
         try {
+            if (awaited) {
+                witness.copies().forgetThrough(through);
+            }
             witness.forgetThrough(through);
         } catch (TidemarkException e) {
             LOG.debug("Tidying the witness is put off: {}", e.getMessage());

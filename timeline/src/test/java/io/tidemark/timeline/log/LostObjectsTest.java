@@ -138,7 +138,7 @@ class LostObjectsTest {
         Timeline follower = follower(new ForwardingStore(store) {
             @Override
             public Optional<ObjectInfo> stat(String location) {
-                if (location.startsWith(WITNESS) && commits.get()) {
+                if (location.matches(WITNESS + "[0-9]+") && commits.get()) {
                     record(sequencer, scheduler.uniqueName());
                 }
                 return inner.stat(location);

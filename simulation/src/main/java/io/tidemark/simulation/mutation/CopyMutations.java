@@ -1,0 +1,41 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules that let a slot's copy stand in for the boundary and the witness. */
+final class CopyMutations {
+
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "copy-claimed",
+                    "A successor claims the name of its first slot's copy",
+                    "Fence without that",
+                    new Edit("SlotWriter", "log.copies().claim(slot)", "true")),
+            new Mutation(
+                    "claims-stay",
+                    "No claim is ever deleted",
+                    "Trim claims as copies",
+                    new Edit("SlotCopies", "!isClaim(found.size()) && isThrough(", "isThrough(")),
+            new Mutation(
+                    "copy-won",
+                    "The checks after a put are spared only if its copy has won",
+                    "Take any answer for a win",
+                    new Edit("SlotCopies", "Arrays.equals(bytes, batch)", "true")),
+            new Mutation(
+                    "copy-asked",
+                    "A reader asks whether an absent slot has a copy",
+                    "Ask only the witness",
+                    new Edit("LossCheck", "log.copies().has(slot)", "false")),
+            new Mutation(
+                    "copy-read",
+                    "A copy stands in for a slot that is on its way",
+                    "Take that slot for lost",
+                    new Edit("TableLog", "slot <= reached.get()", "false")),
+            new Mutation(
+                    "copy-stored",
+                    "A successor first stores a slot that has only its copy",
+                    "Fence after the hole",
+                    new Edit("SlotWriter", "log.storeFromItsCopy(before.slot());", "")));
+
+    private CopyMutations() {}
+}

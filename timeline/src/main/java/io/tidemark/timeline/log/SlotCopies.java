@@ -1,0 +1,85 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Envelope;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * A second name for each slot, {@code copies/N} in the folder of its {@link Witness}. The sequencer puts its batch there
+ * beside the slot itself. A server that would depose it first claims that name, and a claim is never deleted.
+ *
+ * <p>So a sequencer whose copy wins has not been deposed, whatever was trimmed, and no other batch can get that slot. The
+ * copy also outlives the slot's loss until there is a witness. See journal/a-commit-in-two-round-trips.md.
+ */
+public final class SlotCopies {
+
+    private static final int FEATURE_LEVEL = 4;
+    static final String FOLDER = "copies/";
+    private static final byte[] CLAIM = new Envelope("TMCL", 1).seal(new byte[0]);
+
+    private final ObjectStore store;
+    private final String folder;
+
+    SlotCopies(ObjectStore store, String witnessFolder) {
+        this.store = store;
+        this.folder = witnessFolder + FOLDER;
+    }
+
+    /** Whether the slot after this state may get a copy. All servers must agree on that. */
+    static boolean mayFollow(TableState state) {
+        return state.header().level() >= FEATURE_LEVEL
+                && !state.leader().url().isEmpty()
+                && !state.header().dropped();
+    }
+
+    public static boolean isClaim(long bytes) {
+        return bytes <= CLAIM.length;
+    }
+
+    /** Returns false if the name was claimed. */
+    boolean put(long slot, byte[] batch) {
+        return store.putIfAbsent(name(slot), batch)
+                || stored(slot).filter(bytes -> Arrays.equals(bytes, batch)).isPresent();
+    }
+
+    /** Returns false if the slot is the sequencer's. Rivals share one claim, and the slot decides between them. */
+    boolean claim(long slot) {
+        return store.putIfAbsent(name(slot), CLAIM)
+                || stored(slot).filter(bytes -> isClaim(bytes.length)).isPresent();
+    }
+
+    Optional<byte[]> read(long slot) {
+        return stored(slot).filter(bytes -> !isClaim(bytes.length));
+    }
+
+    boolean has(long slot) {
+        return store.stat(name(slot)).filter(found -> !isClaim(found.size())).isPresent();
+    }
+
+    void forgetThrough(long slot) {
+        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                .filter(found -> !isClaim(found.size()) && isThrough(slot, found.location()))
+                .map(ObjectInfo::location)
+                .toList());
+    }
+
+    boolean isThrough(long slot, String location) {
+        return location.startsWith(folder) && TableLog.number(location) <= slot;
+    }
+
+    private Optional<byte[]> stored(long slot) {
+        try {
+            return Optional.of(store.get(name(slot)));
+        } catch (MissingObjectException absent) {
+            return Optional.empty();
+        }
+    }
+
+    private String name(long slot) {
+        return folder + TableLog.digits(slot);
+    }
+}

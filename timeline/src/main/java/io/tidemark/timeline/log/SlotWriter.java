@@ -1,0 +1,199 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Stores one sequencer's batches in turn, and makes sure of each that it is part of the history and that its loss would show. */
+final class SlotWriter {
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+    /** Soon enough that a locked step with one slow request still ends within a second. */
+    private static final Duration OVERDUE = Duration.ofMillis(300);
+
+    private static final int PUT_BYTES_PER_MILLI = 5000;
+
+    /** Whether no other server had come as far as the slot, by requests that began at that time. */
+    private record Look(long slot, long nanos, CompletableFuture<Boolean> free) {}
+
+    private final Timeline timeline;
+    private final TableLog log;
+    private final Scheduler scheduler;
+    private final CompletableFuture<?> ended;
+    private final List<WitnessWriter> witnesses;
+    private volatile OptionalLong lastPutNanos = OptionalLong.empty();
+    private volatile @Nullable Look look;
+    private CompletableFuture<Boolean> lastCopy = CompletableFuture.completedFuture(true);
+
+    SlotWriter(Timeline timeline, Scheduler scheduler, CompletableFuture<?> ended) {
+        this.timeline = timeline;
+        this.scheduler = scheduler;
+        this.ended = ended;
+        this.log = timeline.log();
+        this.witnesses = log.witnesses().stream()
+                .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
+                .toList();
+    }
+
+    boolean isTheEnd(Head head) {
+        return promptly(() -> Optional.of(timeline.fresh().slot() == head.slot()));
+    }
+
+    /** Does beforehand what a put after a gap would have to do in turn. Never waits. */
+    synchronized void lookAhead(Head head) {
+        long slot = head.slot() + 1;
+        OptionalLong last =
+                look instanceof Look known && known.slot == slot ? OptionalLong.of(known.nanos) : lastPutNanos;
+        if (copiesAfter(head)
+                && last.isPresent()
+                && scheduler.since(last.getAsLong()).compareTo(LossCheck.GAP.dividedBy(2)) >= 0) {
+            List<BooleanSupplier> checks =
+                    List.of(() -> isFirstAt(slot), () -> isAboveBoundary(slot), () -> isPastCheckpoints(slot));
+            look = new Look(slot, scheduler.nanoTime(), scheduler.fork(() -> allHold(checks)));
+        }
+    }
+
+    /** Returns false if another server has written to the log, or may have. */
+    boolean write(Head before, Head next, byte[] bytes) {
+        long slot = next.slot();
+        OptionalLong sureNanos = isGapSince(lastPutNanos) ? lookedAhead(slot) : lastPutNanos;
+        long putNanos = scheduler.nanoTime();
+        // In a gap another server may have taken over, and the store may have lost its fence. The put would hide that.
+        boolean looks = isGapSince(sureNanos);
+        if (looks && !mayTry(before)) {
+            return false;
+        }
+        boolean copies = !looks && copiesAfter(before) && copiesAfter(next) && lastCopy.isDone();
+        if (copies) {
+            lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
+        }
+        if (!put(slot, bytes)) {
+            return false;
+        }
+        boolean copied = copies && yieldsTrue(lastCopy, WitnessWriter.LONGEST_WAIT);
+        // A pause may also fall between that look and the put.
+        boolean paused = isGapSince(looks ? OptionalLong.of(putNanos) : sureNanos) && isGapSince(lookedAhead(slot));
+        if (paused && !isFirstAt(slot)) {
+            return false;
+        }
+        log.note(next);
+        List<Runnable> awaitWitnesses =
+                witnesses.stream().map(witness -> witness.begin(slot)).toList();
+        if (paused || !copied) {
+            // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
+            boolean gap = isGapSince(lastPutNanos);
+            if (!isAboveBoundary(slot) || (gap && !isPastCheckpoints(slot))) {
+                return false;
+            }
+            awaitWitnesses.forEach(Runnable::run);
+        }
+        lastPutNanos = OptionalLong.of(putNanos);
+        return true;
+    }
+
+    /** Where a request takes microseconds, the checks after the put cost less than a copy does. */
+    private boolean copiesAfter(Head head) {
+        return SlotCopies.mayFollow(head.state()) && !log.nearWitness().isNear();
+    }
+
+    private OptionalLong lookedAhead(long slot) {
+        return look instanceof Look known && known.slot == slot && yieldsTrue(known.free, OVERDUE)
+                ? OptionalLong.of(known.nanos)
+                : OptionalLong.empty();
+    }
+
+    private boolean yieldsTrue(CompletableFuture<Boolean> answer, Duration limit) {
+        return scheduler.awaitDone(answer, limit) && !answer.isCompletedExceptionally() && scheduler.await(answer);
+    }
+
+    /** The first slot of a term must also be kept from the last sequencer's copy. */
+    private boolean mayTry(Head before) {
+        long slot = before.slot() + 1;
+        if (lastPutNanos.isPresent() || !SlotCopies.mayFollow(before.state())) {
+            return isFirstAt(slot);
+        }
+        List<BooleanSupplier> steps = List.of(
+                () -> isFirstAt(slot),
+                () -> promptly(() -> Optional.of(log.copies().claim(slot))),
+                () -> promptly(() -> {
+                    log.storeFromItsCopy(before.slot());
+                    return Optional.of(true);
+                }));
+        return allHold(steps);
+    }
+
+    private boolean allHold(List<BooleanSupplier> checks) {
+        return !scheduler
+                .map(checks, checks.size(), BooleanSupplier::getAsBoolean)
+                .contains(false);
+    }
+
+    /** An earlier try that timed out may have landed, so a taken slot is read to see whose it is. */
+    private boolean put(long slot, byte[] bytes) {
+        return persistently(() -> firstAnswer(
+                OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
+                () -> log.tryWrite(slot, bytes)
+                        ? Optional.of(true)
+                        : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))));
+    }
+
+    private boolean isAboveBoundary(long slot) {
+        return promptly(() -> Optional.of(log.trusts(slot)));
+    }
+
+    private boolean isPastCheckpoints(long slot) {
+        return promptly(() -> Optional.of(log.latestCheckpointSlot() < slot));
+    }
+
+    private boolean isGapSince(OptionalLong nanos) {
+        return nanos.isEmpty() || scheduler.since(nanos.getAsLong()).compareTo(LossCheck.GAP) >= 0;
+    }
+
+    private boolean isFirstAt(long slot) {
+        return promptly(() -> Optional.of(!timeline.hadReached(slot)));
+    }
+
+    private boolean promptly(Supplier<Optional<Boolean>> question) {
+        return persistently(() -> firstAnswer(OVERDUE, question));
+    }
+
+    /** Sends another copy of an overdue request, at ever longer intervals. All are the same, so any answer will do. */
+    private Optional<Boolean> firstAnswer(Duration firstLimit, Supplier<Optional<Boolean>> request) {
+        CompletableFuture<Optional<Boolean>> first = scheduler.fork(request);
+        for (Duration limit = firstLimit; !scheduler.awaitDone(first, limit); limit = limit.multipliedBy(2)) {
+            if (ended.isDone()) {
+                return Optional.empty();
+            }
+            first = first.applyToEither(scheduler.fork(request), answer -> answer);
+        }
+        return scheduler.await(first);
+    }
+
+    /** Asks until the store gives an answer, or returns false once closed. */
+    private boolean persistently(Supplier<Optional<Boolean>> question) {
+        while (!ended.isDone()) {
+            try {
+                Optional<Boolean> answer = question.get();
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+            }
+            scheduler.sleep(RETRY_PAUSE);
+        }
+        return false;
+    }
+}
