@@ -57,6 +57,11 @@ public final class CommitCopies {
         return Optional.of(new Copy(requestId, request));
     }
 
+    /** How many are under way. */
+    public synchronized int requests() {
+        return byRequest.size();
+    }
+
     /** Another term's count would say nothing of this one's rejections. */
     synchronized long rejectionsIn(long askedEpoch) {
         return askedEpoch == epoch ? rejections : 0;

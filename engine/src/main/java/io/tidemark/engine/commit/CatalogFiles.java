@@ -39,6 +39,10 @@ public record CatalogFiles(
     /** @param vectors by place in {@code sources}, all in objects of the upload */
     public record Deleted(UploadName upload, Map<Integer, VectorRef> vectors) {}
 
+    boolean hasObjectsInStore() {
+        return deleted != null || !sources.stream().allMatch(ParquetSource::outsideStore);
+    }
+
     /** The server that inspected them may have another store than the sequencer. */
     void requireStored(NodeContext node) {
         Stream<Slice> files = sources.stream()

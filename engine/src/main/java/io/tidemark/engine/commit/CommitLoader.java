@@ -4,13 +4,17 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.DoubledStore;
+import io.tidemark.store.wrapper.RepeatingStore;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.HashedNames;
@@ -21,11 +25,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
 final class CommitLoader {
     private static final int PARALLEL_READS = 32;
+
+    /** With more at once, further requests would only lengthen the queues. */
+    private static final int MOST_COMMITS_TO_HURRY = 8;
 
     private final Leadership leader;
     private final NodeContext node;
@@ -89,19 +97,30 @@ final class CommitLoader {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
-        PartLoader loader =
-                new PartLoader(node.store(), scheduler, node.parquet(), leader.hashes()::keep, this::keepEntries);
+        boolean small = tokens.stream().allMatch(token -> token.sidecarSize() <= RepeatingStore.SMALL_READ_BYTES);
+        ObjectStore store = small && !imports && leader.commitCopies().requests() <= MOST_COMMITS_TO_HURRY
+                ? DoubledStore.ifDistant(node.store(), scheduler)
+                : node.store();
+        CompletableFuture<?> stored = catalog instanceof CatalogFiles named && named.hasObjectsInStore()
+                ? scheduler.start(() -> named.requireStored(node))
+                : CompletableFuture.completedFuture(true);
+        PartLoader loader = new PartLoader(
+                store,
+                scheduler,
+                new ParquetFiles(store, scheduler, node.cache()),
+                leader.hashes()::keep,
+                this::keepEntries);
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
             scheduler.betweenSteps();
             return loader.load(table, token);
         }));
         parts.removeIf(part -> part.data() == null && part.keys() == null);
-        FileParts fileParts = new FileParts(leader, table, upload);
+        FileParts fileParts = new FileParts(leader, store, table, upload);
         List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
         parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
+        scheduler.await(stored);
         if (catalog != null) {
-            catalog.requireStored(node);
             catalog.putInOrder(parts);
         }
         boolean usedUpload = needsKeys && !sources.isEmpty();

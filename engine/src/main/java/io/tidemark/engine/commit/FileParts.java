@@ -20,6 +20,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;
 import java.util.List;
@@ -51,13 +52,11 @@ final class FileParts {
     private final UploadName upload;
 
     /** @param upload names the key sets */
-    FileParts(Leadership leader, TableSpec table, UploadName upload) {
+    FileParts(Leadership leader, ObjectStore store, TableSpec table, UploadName upload) {
         this.leader = leader;
         this.node = leader.term()
                 .node()
-                .during(TakeIn.of(
-                        leader.term().node().store(),
-                        leader.term().state().header().level()));
+                .during(TakeIn.of(store, leader.term().state().header().level()));
         this.parquet = node.parquet();
         this.table = table;
         this.upload = upload;

@@ -26,6 +26,8 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
@@ -131,9 +133,11 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return check(table, commit).commit;
     }
 
-    private NewPartitions during(TableState table) {
-        return new NewPartitions(
-                context.during(TakeIn.of(context.store(), table.header().level())), server, policy);
+    private NewPartitions during(TableState table, Commit commit) {
+        ObjectStore store = commit.imports() || Committed.neverWritten(table)
+                ? context.store()
+                : DoubledStore.ifDistant(context.store(), context.scheduler());
+        return new NewPartitions(context.during(TakeIn.of(store, table.header().level())), server, policy);
     }
 
     /** A request to a bucket mostly waits. Hundreds of busy threads would starve the server's pings. */
@@ -145,7 +149,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         try {
             return commit.files().isEmpty()
                     ? new Checked(commit, KeyCheck.NOT_NEEDED)
-                    : during(table).bind(table, commit);
+                    : during(table, commit).bind(table, commit);
         } catch (TidemarkException unusable) {
             if (unusable.code() == ErrorCode.UNAVAILABLE || server.rejectCommit(table, commit.requestId())) {
                 throw unusable;

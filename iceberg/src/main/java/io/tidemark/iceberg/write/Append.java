@@ -17,6 +17,7 @@ import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Snapshot;
@@ -222,7 +223,8 @@ final class Append {
     }
 
     Prepared prepare(NodeContext node, TableHeader header, TableSpec table, ClientFiles files, Sender sender) {
-        NodeContext context = node.during(TakeIn.of(node.store(), header.level()));
+        NodeContext context =
+                node.during(TakeIn.of(DoubledStore.ifDistant(node.store(), node.scheduler()), header.level()));
         OwnCopies copies = new OwnCopies(context, header, sender.deletesAfter503());
         if (!files.deletes().isEmpty() && !table.schema().keyed()) {
             throw Updates.refuse("delete from a table that has no key", ONLY_APPENDS);

@@ -20,6 +20,7 @@ import io.tidemark.iceberg.metadata.MetadataJson;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.read.TableLoader;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -173,7 +174,8 @@ public final class TableCommitter {
         }
         SnapshotTerms terms = append.terms(state, requirements, sender);
         try {
-            ClientFiles files = append.files(context.store(), policy, state.header());
+            ClientFiles files =
+                    append.files(DoubledStore.ifDistant(context.store(), context.scheduler()), policy, state.header());
             append.requireCurrentRead(state, files, sender);
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);

@@ -113,6 +113,8 @@ class LogReportsTest {
                     () -> story.cluster.oracle().model().instantOf(write).isPresent());
             old.crash();
 
+            story.client.through(
+                    story.cluster.servers().get(1 - story.cluster.servers().indexOf(old)));
             story.write(row(7, "late"));
 
             assertThat(story.cluster.stores(slot)).isTrue();

@@ -1,0 +1,237 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.ReadCache;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.PartWriter;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.iceberg.write.Cookies;
+import io.tidemark.iceberg.write.Sender;
+import io.tidemark.iceberg.write.TableCommitter;
+import io.tidemark.simulation.world.Faults;
+import io.tidemark.simulation.world.SimulatedProcess;
+import io.tidemark.simulation.world.World;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectEnd;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.MetadataUpdateParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each request takes exactly one step of simulated time and nothing else takes any, so steps count round trips in turn. */
+class CommitBudgetTest {
+
+    private static final Duration STEP = Duration.ofMillis(30);
+    private static final String FILE = "s3://lake/rows.parquet";
+
+    private final World world = new World(1, null);
+    private final SimulatedProcess process = new SimulatedProcess(world, new Faults(world), "server");
+    private final ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
+    private final ObjectStore objects = new MemoryStore();
+    private long dataBytesRead;
+
+    private final ObjectStore store = new ForwardingStore(objects) {
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            process.sleep(STEP);
+            return request.get();
+        }
+
+        @Override
+        public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+            dataBytesRead += slice.location().endsWith(".parquet") ? slice.length() : 0;
+            super.read(slice, etag, target, targetOffset);
+        }
+
+        @Override
+        public Optional<ObjectEnd> readEnd(String location, int bytes) {
+            return objects.stat(location)
+                    .map(info -> new ObjectEnd(info, read(new Slice(location, info.size() - bytes, bytes))));
+        }
+
+        @Override
+        public boolean copyWithin(ObjectInfo original, String location) {
+            put(location, objects.get(original.location()));
+            return true;
+        }
+
+        @Override
+        public String uriOf(String location) {
+            return Locations.isUri(location) ? location : "s3://store/" + location;
+        }
+    };
+
+    private final NodeContext node = new NodeContext(
+            process,
+            store,
+            new ReadCache(process, 1 << 26),
+            (url, _, _) -> {
+                throw ErrorCode.UNAVAILABLE.error(url + " is down");
+            },
+            new SimpleMeterRegistry(),
+            Settings.DEFAULT);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void partsTakeTwoRoundTripsAfterTheirUpload(int quietSeconds) {
+        onATable(server -> {
+            List<String> parts = List.of(part(server, PartKind.ROWS, 1L, "a"), part(server, PartKind.DELETES, 2L));
+            process.sleep(Duration.ofSeconds(quietSeconds));
+
+            assertThat(roundTrips(() -> server.execute("t", new Commit("r", parts, List.of(), false))))
+                    .isEqualTo(2);
+        });
+    }
+
+    @Test
+    void aNamedFileCostsItsFooterAndItsKeys() {
+        onATable(server -> {
+            TableState table = server.table("t");
+            long size = writeWideFile(table, FILE).size();
+            Commit commit = new Commit("r", List.of(), List.of(FILE), true);
+
+            long trips = roundTrips(() -> new NewPartitions(node, server, policy)
+                    .commit(table, commit, checked -> server.execute(table, checked)));
+
+            assertThat(trips).isLessThanOrEqualTo(5);
+            assertThat(dataBytesRead).isBetween(1L, size / 100);
+        });
+    }
+
+    @Test
+    void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore() {
+        onATable(server -> {
+            JsonNode append = appendTo(server.table("t"));
+            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, false);
+
+            long trips = roundTrips(() -> new TableCommitter(node, server, policy).commit("t", append, sender));
+
+            assertThat(server.table("t").files().live().rows()).isEqualTo(9001);
+            assertThat(trips).isLessThanOrEqualTo(12);
+            assertThat(dataBytesRead)
+                    .isBetween(1L, server.table("t").files().live().bytes() / 100);
+        });
+    }
+
+    private void onATable(Consumer<Server> test) {
+        world.runUntil(process.launch(() -> {
+            Server server = new Server(node, "server", policy);
+            server.start();
+            List<ColumnDefinition> columns =
+                    List.of(new ColumnDefinition("id", "long", true), new ColumnDefinition("text", "string", false));
+            server.createTable(new TableDefinition("t", Schemas.create(columns, List.of("id")), Retention.DEFAULT));
+            server.execute("t", new Commit("first", List.of(part(server, PartKind.ROWS, -1L, "a")), List.of(), false));
+            test.accept(server);
+        }));
+    }
+
+    private long roundTrips(Runnable commit) {
+        long start = process.nanoTime();
+        dataBytesRead = 0;
+        commit.run();
+        return process.since(start).dividedBy(STEP);
+    }
+
+    private String part(Server server, PartKind kind, Object... row) {
+        return new PartWriter(store, process)
+                .write(server.table("t").spec(), kind, List.<Object[]>of(row).iterator());
+    }
+
+    private ParquetSource writeWideFile(TableState table, String location) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(table.schema().columns(), bytes);
+        byte[] noise = new byte[4096];
+        for (long id = 0; id < 9000; id++) {
+            process.random().nextBytes(noise);
+            writer.write(new Object[] {id, Base64.getEncoder().encodeToString(noise)});
+        }
+        ParquetSource file = writer.finish(location);
+        objects.put(location, bytes.toByteArray());
+        return file;
+    }
+
+    /** The request of Iceberg's own library, which has written its manifests to the table's folder. */
+    private JsonNode appendTo(TableState table) {
+        ParquetSource file = writeWideFile(table, table.paths().incoming() + "data/rows.parquet");
+        InMemoryCatalog catalog = new InMemoryCatalog();
+        catalog.initialize("client", Map.of());
+        catalog.createNamespace(Namespace.of("default"));
+        Table own = catalog.buildTable(
+                        TableIdentifier.of("default", "t"),
+                        new org.apache.iceberg.Schema(Types.NestedField.required(1, "id", Types.LongType.get())))
+                .withLocation(store.uriOf(table.paths().incoming()))
+                .create();
+        own.newFastAppend()
+                .appendFile(DataFiles.builder(own.spec())
+                        .withPath(store.uriOf(file.location()))
+                        .withFileSizeInBytes(file.size())
+                        .withRecordCount(file.rows())
+                        .build())
+                .commit();
+        Snapshot snapshot = own.currentSnapshot();
+        for (String path : List.of(
+                snapshot.manifestListLocation(),
+                snapshot.allManifests(own.io()).getFirst().path())) {
+            try (InputStream in = own.io().newInputFile(path).newStream()) {
+                objects.put(path.substring(store.uriOf("").length()), in.readAllBytes());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        List<MetadataUpdate> updates = List.of(
+                new MetadataUpdate.AddSnapshot(snapshot),
+                MetadataUpdateParser.fromJson(
+                        "{\"action\": \"set-snapshot-ref\", \"ref-name\": \"main\", \"type\": \"branch\", \"snapshot-id\": "
+                                + snapshot.snapshotId() + "}"));
+        return JsonUtil.parse(
+                UpdateTableRequestParser.toJson(new UpdateTableRequest(List.of(), updates)), json -> json);
+    }
+}

@@ -1,0 +1,47 @@
+package io.tidemark.store.wrapper;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store as one commit sees it: its first few small reads go out twice at once, and the first answer counts. A commit
+ * waits for the slowest of them, and they cost a twelfth of a put each.
+ */
+public final class DoubledStore extends RepeatingStore {
+
+    /** Enough for a few parts or files. A large commit gains nothing from more. */
+    private static final int MOST_READS = 12;
+
+    private static final int MOST_BYTES_OF_A_RANGE = 64 << 10;
+
+    private final AtomicInteger reads = new AtomicInteger();
+
+    private DoubledStore(ObjectStore inner, Scheduler scheduler) {
+        super(inner, scheduler);
+    }
+
+    public static ObjectStore ifDistant(ObjectStore store, Scheduler scheduler) {
+        return store.distance().near() ? store : new DoubledStore(store, scheduler);
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        if (slice.length() > MOST_BYTES_OF_A_RANGE) {
+            inner.read(slice, etag, target, targetOffset);
+        } else {
+            super.read(slice, etag, target, targetOffset);
+        }
+    }
+
+    @Override
+    <T> T repeated(String location, Supplier<T> request) {
+        return reads.incrementAndGet() > MOST_READS
+                ? request.get()
+                : firstOf(List.of(scheduler.fork(request), scheduler.fork(request)));
+    }
+}
