@@ -22,7 +22,7 @@ final class EvidenceMutations {
                     "output-read",
                     "To know that, the sequencer reads every row of the output",
                     "Look only at its length",
-                    new Edit("Replacements", ".or(() -> damageOf(source))", "")),
+                    new Edit("cleanup/Replacements", ".or(() -> damageOf(source))", "")),
             new Mutation(
                     "checkpoint-seen",
                     "The log is trimmed only to a checkpoint that was seen in the store",

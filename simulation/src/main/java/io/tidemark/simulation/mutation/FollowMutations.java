@@ -37,7 +37,10 @@ final class FollowMutations {
                     "follow-standing-deletes",
                     "Deletes that came during a rewrite apply to its output",
                     "Apply only the deletes of the same snapshot",
-                    new Edit("Deletion", "case STANDING -> target.firstStep() == step;", "case STANDING -> false;")),
+                    new Edit(
+                            "follow/Deletion",
+                            "case STANDING -> target.firstStep() == step;",
+                            "case STANDING -> false;")),
             new Mutation(
                     "follow-counts",
                     "A file's footer says how many rows it has",
@@ -66,7 +69,7 @@ final class FollowMutations {
                     "Deletes apply only where the source's rule says, so equality deletes spare the rows of their own commit",
                     "Apply them to every file of the task",
                     new Edit(
-                            "Deletion",
+                            "follow/Deletion",
                             "&& rule.applies(file, target.file().source().location(), target.provenance())",
                             "")),
             new Mutation(

@@ -29,7 +29,8 @@ final class PatchedBuild {
                 "-proc:none", "-parameters", "-cp", System.getProperty("java.class.path"), "-d", folder.toString()));
         Files.createDirectories(folder);
         for (Map.Entry<String, String> source : sources.entrySet()) {
-            arguments.add(Files.writeString(folder.resolve(source.getKey() + ".java"), source.getValue())
+            arguments.add(Files.writeString(
+                            folder.resolve(Path.of(source.getKey() + ".java").getFileName()), source.getValue())
                     .toString());
         }
         ByteArrayOutputStream errors = new ByteArrayOutputStream();
