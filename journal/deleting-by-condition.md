@@ -32,6 +32,8 @@ Until now a vector held only deletes up to its file's `foldedThrough`. Three pla
 - Index entries were erased only up to `foldedThrough`, which never moves on a table with no key.
 - Cleanup took a plan's copy of a file for outdated while a retained instant still had its rows.
 
+Seed 463 then showed that this test of a copy could turn false again: each new delete or fold of a file excused all its older copies, so a file that kept losing rows kept copies of erased ones. Upserts could do the same. Cleanup now reads the vector of such a file.
+
 ## Compaction
 
 Positions must not move under the search, and a compaction that began earlier must not bring rows back. My first design ended every running compaction, so frequent deletions would have starved it. The second waited for the running round, which can take minutes.

@@ -297,6 +297,7 @@ public final class Cleanup {
                 listed.stream()
                         .filter(location -> garbage.test(location)
                                 || oldCopies.contains(location)
+                                || PlanObjects.isCopyOfExpiredRows(term.node(), state, location)
                                 || ofLostHistory.contains(location))
                         .toList());
     }

@@ -1,6 +1,8 @@
 package io.tidemark.engine.plan;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -68,7 +70,27 @@ public final class PlanObjects {
                 : id < state.files().nextId();
     }
 
-    /** Whether it has values from an instant or a file that has expired or was lost. That never ceases to be so. */
+    /** Whether it is a file's copy with a row that no retained instant has. While the file keeps losing rows, only its vector tells. */
+    public static boolean isCopyOfExpiredRows(NodeContext context, TableState state, String location) {
+        Matcher copy = named(COPY, state, location);
+        if (!copy.matches() || !(state.file(Long.parseLong(copy.group(1))) instanceof DataFile file)) {
+            return false;
+        }
+        long leftOut = Long.parseLong(copy.group(3));
+        try {
+            return file.deadRows() > leftOut
+                    && Readers.of(context)
+                                    .vectorsOf(List.of(file))
+                                    .getFirst()
+                                    .deadAt(state.horizon())
+                                    .getCardinality()
+                            > leftOut;
+        } catch (DamagedObjectException awaitsRepair) {
+            return false;
+        }
+    }
+
+    /** Whether the state alone shows that it has values from an instant or a file that has expired or was lost. */
     public static boolean outdated(TableState state, String location) {
         Matcher rows = named(ROWS, state, location);
         if (rows.matches()) {

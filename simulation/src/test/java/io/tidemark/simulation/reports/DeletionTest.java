@@ -4,12 +4,16 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Manner;
 import io.tidemark.simulation.model.ModelTerm;
@@ -18,6 +22,7 @@ import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.change.DeletionAdvanced;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class DeletionTest {
 
@@ -108,6 +114,29 @@ class DeletionTest {
             story.cluster.faults().heal();
             assertThat(story.cluster.oracle().model().rowsAt(story.state().instant()))
                     .hasSize(20);
+        });
+    }
+
+    @Test
+    void aLaterDeletionKeepsNoCopyOfTheRowsOfAnEarlierOne() {
+        Story.tell(KEYLESS, story -> {
+            story.write(row(1, "a"), row(2, "b"), row(3, "c"));
+            String copy = story.client.ask("copy", (server, _) -> {
+                TableReader reader = server.reader(Cluster.TABLE);
+                TableState state = server.table(Cluster.TABLE);
+                return new FileCopies(reader.context(), reader.source(), state)
+                        .of(state.file(0), new RoaringBitmap())
+                        .location();
+            });
+            story.client.deleteWhere("first", tagIs("a"));
+            story.client.execute(new Clean(60L, false));
+            story.client.process().sleep(Duration.ofSeconds(90));
+            story.client.deleteWhere("second", tagIs("b"));
+            assertThat(story.cluster.stores(copy)).isTrue();
+
+            story.client.execute(new Clean(60L, false));
+
+            assertThat(story.cluster.stores(copy)).isFalse();
         });
     }
 
