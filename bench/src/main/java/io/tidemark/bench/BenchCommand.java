@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
             TailCommand.class,
             JobCommand.class,
             OperationsCommand.class,
-            MetadataCommand.class
+            MetadataCommand.class,
+            FilesCommand.class
         })
 public final class BenchCommand {}
