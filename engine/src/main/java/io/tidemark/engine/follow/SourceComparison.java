@@ -17,15 +17,18 @@ import io.tidemark.engine.task.Task;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,9 +37,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Compares an instant of a followed table with a {@link Census} of its snapshot. Any server can. */
 public final class SourceComparison {
@@ -160,69 +165,99 @@ public final class SourceComparison {
     }
 
     private Findings compare(SourceHead head, SourceSnapshot snapshot, long instant, Depth depth) {
-        Map<String, List<Held>> held = heldAt(instant);
+        Holdings held = new Holdings(instant);
         Findings findings = new Findings();
         List<Item> unmatched = new ArrayList<>();
         census(head, snapshot, true, depth, item -> {
-            if (take(held, item, one -> isEntry(one, item) && isFile(one, item) && one.dead.equals(item.dead()))
+            if (held.take(item, one -> isEntry(one, item) && isFile(one, item) && one.dead.equals(item.dead()))
                     == null) {
-                unmatched.add(item);
+                // A source that has moved differs in every file.
+                if (unmatched.size() < FILES_PER_SHARE) {
+                    unmatched.add(item);
+                } else {
+                    judge(item, held, findings);
+                }
             }
         });
-        for (Item item : unmatched) {
-            String location = item.file().location();
-            long liveRows =
-                    (item.footer() == null ? item.file().rows() : item.footer().rows())
-                            - item.dead().count();
-            Held near = take(held, item, one -> isEntry(one, item));
-            if (near == null) {
-                // Release 0.4.0 left empty files out, which changes no answer.
-                if (item.footer() == null || item.footer().rows() > 0) {
-                    findings.add(-liveRows, "The table lacks the source's entry of " + location);
-                }
-            } else if (isFile(near, item)) {
-                findings.add(
-                        near.liveRows() - liveRows,
-                        "The source deletes other rows of " + location + " than the table does: "
-                                + item.dead().count() + " against " + near.dead.count());
-            } else {
-                findings.replaced.add(near.file.id());
-                findings.add(
-                        near.liveRows() - liveRows, "The source has another file at " + location + " than the table");
-            }
-        }
-        held.forEach((location, left) ->
-                left.forEach(one -> findings.add(one.liveRows(), "The source lacks the table's entry of " + location)));
+        unmatched.forEach(item -> judge(item, held, findings));
+        held.left()
+                .forEach(one -> findings.add(
+                        one.liveRows(),
+                        "The source lacks the table's entry of "
+                                + one.file.source().location()));
         return findings;
     }
 
-    /** By location, and then the live files first, since they match fewer entries. */
-    private Map<String, List<Held>> heldAt(long instant) {
-        Map<String, List<Held>> held = new LinkedHashMap<>();
-        List<CountDeadRows> tasks = Groups.ofSize(state.filesAt(instant).toList(), VECTORS_AT_ONCE).stream()
-                .map(files -> new CountDeadRows(files, KnownDeletes.of(state, files), instant))
-                .toList();
-        List<DeadRows> counts = new ArrayList<>();
-        // Only logged deletes take reads of data files.
-        runAll(tasks, hasWorkers() && !state.tail().log().runs().isEmpty(), found -> counts.addAll(found.byFile()));
-        Iterator<DeadRows> dead = counts.iterator();
-        for (CountDeadRows task : tasks) {
-            for (DataFile file : task.files()) {
-                List<Held> same = held.computeIfAbsent(file.source().location(), _ -> new ArrayList<>(1));
-                same.add(file.removed() ? same.size() : 0, new Held(file, state.provenanceOf(file.id()), dead.next()));
+    private void judge(Item item, Holdings held, Findings findings) {
+        String location = item.file().location();
+        long liveRows =
+                (item.footer() == null ? item.file().rows() : item.footer().rows())
+                        - item.dead().count();
+        Held near = held.take(item, one -> isEntry(one, item));
+        if (near == null) {
+            // Release 0.4.0 left empty files out, which changes no answer.
+            if (item.footer() == null || item.footer().rows() > 0) {
+                findings.add(-liveRows, "The table lacks the source's entry of " + location);
             }
+        } else if (isFile(near, item)) {
+            findings.add(
+                    near.liveRows() - liveRows,
+                    "The source deletes other rows of " + location + " than the table does: "
+                            + item.dead().count() + " against " + near.dead.count());
+        } else {
+            findings.replaced.add(near.file.id());
+            findings.add(near.liveRows() - liveRows, "The source has another file at " + location + " than the table");
         }
-        return held;
     }
 
-    private static @Nullable Held take(Map<String, List<Held>> held, Item item, Predicate<Held> wanted) {
-        List<Held> same = held.getOrDefault(item.file().location(), List.of());
-        for (int i = 0; i < same.size(); i++) {
-            if (wanted.test(same.get(i))) {
-                return same.remove(i);
-            }
+    /** The files of an instant, each of which can stand for one entry. */
+    private final class Holdings {
+        private final long instant;
+        private final FilesByLocation files = new FilesByLocation(state.files(), FileQuery.ANY);
+        private final Map<Long, DeadRows> dead = new HashMap<>();
+        private final Roaring64NavigableMap taken = new Roaring64NavigableMap();
+
+        Holdings(long instant) {
+            this.instant = instant;
+            // Only logged deletes take reads of data files.
+            boolean logged = !state.tail().log().runs().isEmpty();
+            state.filesAt(instant, logged ? FileQuery.ANY : FileQuery.with(FileTrait.WITH_VECTOR))
+                    .gather(Gatherers.windowFixed(VECTORS_AT_ONCE))
+                    .map(some -> new CountDeadRows(some, KnownDeletes.of(state, some), instant))
+                    .gather(Gatherers.windowFixed(atOnce()))
+                    .forEach(tasks -> {
+                        Iterator<DataFile> counted = tasks.stream()
+                                .flatMap(task -> task.files().stream())
+                                .iterator();
+                        runAll(
+                                tasks,
+                                logged && hasWorkers(),
+                                found -> found.byFile()
+                                        .forEach(rows -> dead.compute(
+                                                counted.next().id(), (_, _) -> rows.count() == 0 ? null : rows)));
+                    });
         }
-        return null;
+
+        /** It tries the live files first, since they match fewer entries. */
+        @Nullable
+        Held take(Item item, Predicate<Held> wanted) {
+            Optional<Held> found = untaken(
+                            files.at(item.file().location()).sorted(Comparator.comparing(DataFile::removed)))
+                    .filter(wanted)
+                    .findFirst();
+            found.ifPresent(one -> taken.addLong(one.file.id()));
+            return found.orElse(null);
+        }
+
+        Stream<Held> left() {
+            return untaken(state.files().matching(FileQuery.withId(id -> !taken.contains(id))));
+        }
+
+        private Stream<Held> untaken(Stream<DataFile> some) {
+            return some.filter(file -> file.visibleAt(instant) && !taken.contains(file.id()))
+                    .map(file ->
+                            new Held(file, state.provenanceOf(file.id()), dead.getOrDefault(file.id(), DeadRows.NONE)));
+        }
     }
 
     private boolean isEntry(Held held, Item item) {

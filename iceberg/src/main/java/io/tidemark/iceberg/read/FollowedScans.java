@@ -44,6 +44,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans a followed table. A plan is Iceberg's own, less the files in which an index finds no match, or else copies of the
@@ -209,8 +210,9 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
         OverwrittenManifests overwritten =
                 new OverwrittenManifests(planning.context().cache(), server.source(state), state, sources.io());
-        TableScan scan = scanOf(snapshotId, request.path("use-snapshot-schema").asBoolean(), overwritten.io())
-                .caseSensitive(caseSensitive);
+        boolean itsOwnSchema = request.path("use-snapshot-schema").asBoolean();
+        TableScan scan =
+                scanOf(snapshotId, itsOwnSchema, overwritten.io(), null).caseSensitive(caseSensitive);
         SourceFilter meant = new SourceFilter(
                 metadata,
                 schemasOfClient(request, snapshotId),
@@ -230,6 +232,16 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                                         request, snapshotId, scan.schema(), filter, meant.certain(sent)))
                         .orElse(null)
                 : null;
+        TableScan narrow = Optional.ofNullable(indexed)
+                .flatMap(known ->
+                        Json.read("plan request", () -> known.meet(metadata, scan.snapshot(), overwritten.io())))
+                .map(kept -> scanOf(
+                                snapshotId,
+                                itsOwnSchema,
+                                overwritten.io(),
+                                ManifestPaths.narrowed(scan.snapshot(), kept, overwritten.io()))
+                        .caseSensitive(caseSensitive))
+                .orElse(scan);
         Predicate<DataFile> inPartition = meant.ofPartitions(certain);
         Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
                 && inPartition.test(task.file())
@@ -239,11 +251,11 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                 () -> ofSource(
                         overwritten.io(),
                         request,
-                        scan,
+                        narrow,
                         Expressions.and(meant.forPruning(certain), more),
                         mayMatch,
                         most));
-        List<Planned> tasks = withRoom(request, scan, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
+        List<Planned> tasks = withRoom(request, narrow, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
         overwritten.refuse(scan.snapshot(), tasks.stream().map(Planned::file).toList());
         SourceZeros zeros = new SourceZeros(
                 new DroppedZeros(planning.context(), planning.dialect(), forZeros(request)),
@@ -360,7 +372,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     }
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
-    private TableScan scanOf(long snapshotId, boolean itsOwnSchema, StoreFileIO io) {
+    private TableScan scanOf(long snapshotId, boolean itsOwnSchema, StoreFileIO io, @Nullable Snapshot standIn) {
         TableMetadata seen = metadata;
         if (isReplaced(metadata.snapshot(snapshotId))) {
             seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io());
@@ -370,7 +382,17 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                     .discardChanges()
                     .build();
         }
-        TableScan scan = new BaseTable(new StaticTableOperations(seen, io, null), state.name(), _ -> {}).newScan();
+        TableScan scan = new BaseTable(new StaticTableOperations(seen, io, null), state.name(), _ -> {}) {
+            @Override
+            public @Nullable Snapshot currentSnapshot() {
+                return super.currentSnapshot() instanceof Snapshot current ? snapshot(current.snapshotId()) : null;
+            }
+
+            @Override
+            public Snapshot snapshot(long id) {
+                return standIn != null && id == snapshotId ? standIn : super.snapshot(id);
+            }
+        }.newScan();
         // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
         boolean current =
                 seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;

@@ -16,6 +16,7 @@ import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.IcebergSchemas;
 import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.store.Locations;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -31,9 +32,11 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types.NestedField;
 
 /** What the indexes of a followed table say of one filter at one of the source's snapshots. */
@@ -52,12 +55,20 @@ final class IndexedSnapshot {
     /** A file of matching rows, as a plan names it and as it is read here. */
     record Copy(DataFile file, ParquetSource source) {}
 
+    /** For more, a search of each manifest's summary would take longer than to read them. */
+    private static final int MOST_FILES_TO_SEEK = 10_000;
+
     private final Planning planning;
     private final IcebergSources sources;
     private final TableState state;
     private final Query query;
-    /** How many entries the snapshot has of each location. */
-    private final Map<String, Integer> mirrored;
+    private final long at;
+
+    /** How many entries the snapshot has of each location, or with {@link #knowsAll} of those that may match. */
+    private Map<String, Integer> mirrored = Map.of();
+
+    /** Each path in the snapshot is the location of one of the table's files. */
+    private boolean knowsAll;
 
     private final Map<String, String> locationsByPath = new HashMap<>();
     private Plan plan;
@@ -69,8 +80,7 @@ final class IndexedSnapshot {
         this.sources = sources;
         this.state = state;
         this.query = query;
-        this.mirrored =
-                state.filesAt(at).collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
+        this.at = at;
         this.plan = plan;
         this.locations = locationsOf(plan.candidates().stream());
     }
@@ -101,13 +111,24 @@ final class IndexedSnapshot {
         }
     }
 
+    /** Call it first. Returns the only data manifests that can list a match, if the table is large and it can tell. */
+    Optional<Set<ManifestFile>> meet(TableMetadata metadata, org.apache.iceberg.Snapshot snapshot, FileIO io) {
+        Optional<Set<ManifestFile>> listing = state.files().paged() == null || locations.size() > MOST_FILES_TO_SEEK
+                ? Optional.empty()
+                : new ManifestPaths(planning.context(), state, at, metadata, io).listing(snapshot, locations);
+        knowsAll = listing.isPresent();
+        mirrored = (knowsAll ? state.filesAt(at, FileQuery.locatedAt(locations)) : state.filesAt(at))
+                .collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
+        return listing;
+    }
+
     boolean mayMatch(DataFile file) {
         return locations.contains(locationOf(file)) || isUnknown(file);
     }
 
     /** The indexes say nothing of such a file, as when the source has moved. */
     private boolean isUnknown(DataFile file) {
-        return !mirrored.containsKey(locationOf(file));
+        return !knowsAll && !mirrored.containsKey(locationOf(file));
     }
 
     /**
@@ -207,7 +228,7 @@ final class IndexedSnapshot {
     private String locationOf(DataFile file) {
         return locationsByPath.computeIfAbsent(file.location(), path -> {
             String uri = IcebergPaths.toUri(path);
-            return mirrored.containsKey(uri) ? uri : sources.io().locate(path);
+            return knowsAll || mirrored.containsKey(uri) ? uri : sources.io().locate(path);
         });
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.timeline.state;
 
-import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /**
  * The files that an index owes, measured against what a ready index may start with.
@@ -17,14 +17,15 @@ public record Debt(int files, long since, double weight) {
     private static final int SMALL_PART_OF_TABLE = 100;
 
     public static Debt of(TableState state, Index index) {
-        List<DataFile> owed = index.coverage().debt().stream()
-                .map(id -> Objects.requireNonNull(state.file(id)))
-                .toList();
+        IdSet owed = index.coverage().debt();
+        Function<Long, DataFile> fileOf = id -> Objects.requireNonNull(state.file(id));
         FileSet.Totals table = state.files().live();
-        double rows = owed.stream().mapToLong(DataFile::rows).sum();
+        double rows = owed.stream().map(fileOf).mapToLong(DataFile::rows).sum();
         return new Debt(
                 owed.size(),
-                owed.isEmpty() ? Long.MAX_VALUE : owed.getFirst().addedAt(),
+                owed.isEmpty()
+                        ? Long.MAX_VALUE
+                        : fileOf.apply(owed.iterator().next()).addedAt(),
                 Math.max(
                         (double) owed.size() / Math.max(SMALL_FILES, table.files() / SMALL_PART_OF_TABLE),
                         rows / Math.max(SMALL_ROWS, table.rows() / SMALL_PART_OF_TABLE)));

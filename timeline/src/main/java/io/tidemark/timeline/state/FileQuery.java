@@ -54,9 +54,13 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
     /** Each query searches every page's index, so ask for many locations at once. */
     public static FileQuery locatedAt(Set<String> locations) {
         TextIndex.Wanted wanted = new TextIndex.Wanted(locations);
-        return new FileQuery(
-                file -> locations.contains(file.source().location()),
-                page -> page.files().placesAt(wanted));
+        return new FileQuery(file -> locations.contains(file.source().location()), page -> {
+            BitSet places = page.files().placesAt(wanted);
+            for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
+                places.set(place, locations.contains(page.files().location(place)));
+            }
+            return places;
+        });
     }
 
     /** Of a followed table's live files. */

@@ -1,0 +1,124 @@
+package io.tidemark.iceberg.read;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * Tells which of a source's manifests may list some files, so that a plan need not read the others. It reads each manifest
+ * once, and keeps four bytes for each entry.
+ */
+record ManifestPaths(NodeContext context, TableState state, long at, TableMetadata metadata, FileIO io) {
+    private static final int PARALLEL_READS = 16;
+    private static final List<String> FIELDS = List.of("file_path");
+
+    private record Key(TablePaths origin, long comparedAt, String path, long length) implements CacheKey {}
+
+    /**
+     * @param hashes of its paths, in ascending order
+     * @param mirrored each of them is the location of one of the table's files
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Summary(int[] hashes, boolean mirrored) {}
+
+    /** Empty if one has a path that the table lacks, or knows by another name. */
+    Optional<Set<ManifestFile>> listing(Snapshot snapshot, Set<String> locations) {
+        int[] wanted = locations.stream().mapToInt(String::hashCode).toArray();
+        Map<ManifestFile, Summary> summaries = new HashMap<>();
+        List<ManifestFile> unread = new ArrayList<>();
+        for (ManifestFile manifest : snapshot.dataManifests(io)) {
+            if (context.cache().ifPresent(keyOf(manifest)) instanceof Summary known) {
+                summaries.put(manifest, known);
+            } else {
+                unread.add(manifest);
+            }
+        }
+        for (List<ManifestFile> some : Groups.ofSize(unread, PARALLEL_READS)) {
+            if (summaries.values().stream().allMatch(Summary::mirrored)) {
+                summarize(some, summaries);
+            }
+        }
+        if (!summaries.values().stream().allMatch(Summary::mirrored)) {
+            return Optional.empty();
+        }
+        summaries
+                .values()
+                .removeIf(summary ->
+                        Arrays.stream(wanted).allMatch(hash -> Arrays.binarySearch(summary.hashes, hash) < 0));
+        return Optional.of(summaries.keySet());
+    }
+
+    /** The same snapshot with only these data manifests. Iceberg's planner takes no list of them in any other way. */
+    static Snapshot narrowed(Snapshot whole, Set<ManifestFile> kept, FileIO io) {
+        return (Snapshot) Proxy.newProxyInstance(
+                Snapshot.class.getClassLoader(),
+                new Class<?>[] {Snapshot.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "dataManifests" ->
+                        whole.dataManifests(io).stream().filter(kept::contains).toList();
+                    case "allManifests" ->
+                        whole.allManifests(io).stream()
+                                .filter(manifest ->
+                                        manifest.content() != ManifestContent.DATA || kept.contains(manifest))
+                                .toList();
+                    default -> method.invoke(whole, arguments);
+                });
+    }
+
+    private void summarize(List<ManifestFile> manifests, Map<ManifestFile, Summary> summaries) {
+        List<List<String>> listed = context.scheduler().map(manifests, PARALLEL_READS, this::pathsIn);
+        Set<String> all = listed.stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<String> held = state.filesAt(at, FileQuery.locatedAt(all))
+                .map(file -> file.source().location())
+                .collect(Collectors.toSet());
+        for (int i = 0; i < manifests.size(); i++) {
+            List<String> paths = listed.get(i);
+            Summary summary = new Summary(
+                    paths.stream().mapToInt(String::hashCode).sorted().toArray(), held.containsAll(paths));
+            context.cache().put(keyOf(manifests.get(i)), summary, (long) Integer.BYTES * paths.size());
+            summaries.put(manifests.get(i), summary);
+        }
+    }
+
+    private List<String> pathsIn(ManifestFile manifest) {
+        try (var entries =
+                ManifestFiles.read(manifest, io, metadata.specsById()).select(FIELDS)) {
+            return StreamSupport.stream(entries.spliterator(), false)
+                    .map(file -> IcebergPaths.toUri(file.location()))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Key keyOf(ManifestFile manifest) {
+        return new Key(
+                state.paths(),
+                Objects.requireNonNull(state.following()).comparedAt(),
+                manifest.path(),
+                manifest.length());
+    }
+}
