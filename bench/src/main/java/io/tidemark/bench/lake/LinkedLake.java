@@ -107,7 +107,7 @@ public record LinkedLake(Path folder, int files) {
         SplittableRandom random = new SplittableRandom(file);
         return folder.resolve("data")
                 .resolve("day-" + file / FILES_PER_FOLDER)
-                .resolve("00000-" + file % 1000 + "-" + new UUID(random.nextLong(), random.nextLong()) + ".parquet");
+                .resolve("part-" + file % 1000 + "-" + new UUID(random.nextLong(), random.nextLong()) + ".parquet");
     }
 
     private static byte[] bytesOf(int file) {

@@ -11,14 +11,18 @@ import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes a planned index through its backfill and final check, or marks it failed. */
 final class Build {
     private static final int SLOTS_PER_SEGMENT = 128;
+
+    /** The sequencer holds a segment's files unpacked. */
+    private static final int MOST_FILES_PER_SEGMENT = 1 << 19;
 
     private final Term term;
     private final IndexSpec index;
@@ -84,16 +88,23 @@ final class Build {
     }
 
     private Backfill divide(Job job) {
-        List<DataFile> files =
-                term.state().retainedFiles(0, current().plan().fileIds()).toList();
-        long rows = files.stream().mapToLong(DataFile::rows).sum();
+        TableState state = term.state();
+        long end = current().plan().fileIds();
+        LongSummaryStatistics sizes =
+                state.retainedFiles(0, end).mapToLong(DataFile::rows).summaryStatistics();
+        long rows = sizes.getSum();
         long most = Math.min(term.settings().segmentRows(), Run.MAX_ROWS);
-        long largestFile = files.stream().mapToLong(DataFile::rows).max().orElse(0);
-        long even = Math.min(most, rows / Math.max(1, Math.ceilDiv(rows, most)) + largestFile);
-        List<List<DataFile>> groups = Groups.packed(files, file -> (double) file.rows() / even);
+        long even = Math.min(most, rows / Math.max(1, Math.ceilDiv(rows, most)) + Math.max(1, sizes.getMax()));
         BackfillDivided divided = new BackfillDivided(
                 index.id(),
-                groups.stream().skip(1).map(group -> group.getFirst().id()).toList());
+                Groups.firstOfEach(
+                                state.retainedFiles(0, end),
+                                file -> (double) file.rows() / even,
+                                MOST_FILES_PER_SEGMENT)
+                        .stream()
+                        .skip(1)
+                        .map(DataFile::id)
+                        .toList());
         Backfill progress = divided.divide(current());
         job.record(divided);
         return progress;

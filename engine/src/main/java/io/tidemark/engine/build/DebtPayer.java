@@ -15,10 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Covers the files that came without entries for one index. */
 public final class DebtPayer {
+    private static final int MOST_FILES_AT_ONCE = 1 << 17;
+
     private final Term term;
     private final IndexSpec index;
     private final TaskGroup quick = new TaskGroup(Lane.QUICK);
@@ -63,7 +66,14 @@ public final class DebtPayer {
     }
 
     private void pay(Job job, Predicate<DataFile> wanted) {
-        List<DataFile> files = owed(job.snapshot()).filter(wanted).toList();
+        owed(job.snapshot())
+                .filter(wanted)
+                .gather(Gatherers.windowFixed(Math.clamp(
+                        job.snapshot().index(index.id()).coverage().debt().size(), 1, MOST_FILES_AT_ONCE)))
+                .forEach(files -> pay(job, files));
+    }
+
+    private void pay(Job job, List<DataFile> files) {
         long taskRows = term.taskRows(files.stream().mapToLong(DataFile::rows).sum());
         job.awaitAll(Groups.ofRows(files, taskRows, IndexTasks.FILES_PER_TASK / 8).stream()
                 .map(group -> IndexTasks.index(job, groupFor(group), index, group, IndexFiles.Purpose.LATER_FILES)

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,17 +38,17 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
         FileQuery joinable = effort == Effort.REQUESTED
                 ? smallFiles(settings)
                 : FileQuery.with(FileTrait.NOT_IMPORTED).and(smallFiles(settings));
-        List<DataFile> files = state.filesAt(
+        Supplier<Stream<DataFile>> files = () -> state.filesAt(
                         state.instant(),
                         effort == Effort.PURGE ? FileQuery.ANY : joinable.or(FileQuery.with(FileTrait.WITH_VECTOR)))
                 .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
                 .filter(state.tail()::isLevelWithLog)
-                .filter(readable)
-                .toList();
-        Set<Long> due = dueForErasure(files);
+                .filter(readable);
+        Set<Long> due = dueForErasure(files.get());
         Predicate<DataFile> erased = file -> due.contains(file.id());
         Predicate<DataFile> worthItAlone = erased.or(misread).or(file -> movable(file) && wasteful(file));
-        Map<Boolean, List<List<DataFile>>> byErasure = files.stream()
+        Map<Boolean, List<List<DataFile>>> byErasure = files
+                .get()
                 .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
                 .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
                 .stream()
@@ -74,25 +75,27 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
      * A file is rewritten as late as its deadline allows, at a pace of the whole table in one period. Files whose rows
      * died together are then spread over the period, and no file is rewritten earlier than those behind it demand.
      */
-    private Set<Long> dueForErasure(List<DataFile> files) {
+    private Set<Long> dueForErasure(Stream<DataFile> files) {
+        record Waiting(long id, long deadline, long bytes) {}
         Retention retention = state.header().retention();
         double millisPerByte = retention.eraseSeconds()
                 * 1000.0
                 / Math.max(1, state.files().live().bytes());
-        List<DataFile> lastFirst = files.stream()
-                .filter(file -> file.vector() != null)
+        List<Waiting> lastFirst = files.filter(file -> file.vector() != null)
                 .filter(file -> effort == Effort.PURGE || !(file.imported() && retention.keepsImports()))
-                .sorted(Comparator.comparingLong(this::deadline))
+                .map(file ->
+                        new Waiting(file.id(), deadline(file), file.source().size()))
+                .sorted(Comparator.comparingLong(Waiting::deadline))
                 .toList()
                 .reversed();
         Set<Long> due = new HashSet<>();
         double latest = Double.POSITIVE_INFINITY;
-        for (DataFile file : lastFirst) {
-            latest = Math.min(latest, deadline(file));
+        for (Waiting file : lastFirst) {
+            latest = Math.min(latest, file.deadline());
             if (effort == Effort.PURGE || latest <= nowMillis) {
                 due.add(file.id());
             }
-            latest -= file.source().size() * millisPerByte;
+            latest -= file.bytes() * millisPerByte;
         }
         return due;
     }

@@ -2,10 +2,12 @@ package io.tidemark.engine.job;
 
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Cuts lists into consecutive groups, and orders those. */
 public final class Groups {
@@ -18,6 +20,23 @@ public final class Groups {
             groups.add(first(items.subList(start, items.size()), weight));
         }
         return groups;
+    }
+
+    /** Where the groups of {@link #packed} would begin, if each also had at most so many items. It keeps no others. */
+    public static <T> List<T> firstOfEach(Stream<T> items, ToDoubleFunction<T> weight, int mostItems) {
+        List<T> firsts = new ArrayList<>();
+        double sum = 0;
+        int count = 0;
+        for (Iterator<T> all = items.iterator(); all.hasNext(); count++) {
+            T item = all.next();
+            sum += weight.applyAsDouble(item);
+            if (count == 0 || count == mostItems || sum > 1) {
+                firsts.add(item);
+                sum = weight.applyAsDouble(item);
+                count = 0;
+            }
+        }
+        return firsts;
     }
 
     public static List<List<DataFile>> ofRows(List<DataFile> files, long rows, int mostFiles) {

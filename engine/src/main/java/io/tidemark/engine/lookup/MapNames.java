@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** No record names a map. Its name follows from its file, so it takes no room in the table's state, and any map may be deleted. */
@@ -19,6 +20,7 @@ public final class MapNames {
     /** A row of a smaller file costs little without a map. */
     private static final long LEAST_FILE_BYTES = 4 << 20;
 
+    private static final int LISTED_AT_ONCE = 1 << 18;
     private static final int LEVEL = FeatureLevel.declaredOn(MapPages.class);
     private static final Pattern FILE_ID = Pattern.compile("-([0-9]{1,18})$");
 
@@ -47,7 +49,14 @@ public final class MapNames {
 
     /** The maps that were stored after their files had expired, or whose files have changed. */
     public static List<String> strays(ObjectStore store, TableState state) {
-        return store.list(state.paths().maps(), Integer.MAX_VALUE).stream()
+        String folder = state.paths().maps();
+        return Stream.iterate(
+                        store.list(folder, LISTED_AT_ONCE),
+                        some -> !some.isEmpty(),
+                        some -> some.size() < LISTED_AT_ONCE
+                                ? List.of()
+                                : store.listAfter(folder, some.getLast().location(), LISTED_AT_ONCE))
+                .flatMap(List::stream)
                 .map(ObjectInfo::location)
                 .filter(location -> {
                     Matcher id = FILE_ID.matcher(location);

@@ -53,8 +53,9 @@ public final class MatchFinder {
         Search search = new Search(
                 index,
                 ranges,
-                id -> state.files().find(id) instanceof DataFile file && file.visibleAt(at) && among.test(id),
-                limits);
+                id -> among.test(id) && state.files().find(id) instanceof DataFile file && file.visibleAt(at),
+                limits,
+                state);
         Map<Long, Long> entries = new TreeMap<>();
         if (!ranges.ranges().isEmpty()) {
             fanout.map(List.copyOf(probe.index().coverage().runs().values()), search::in)
@@ -76,11 +77,14 @@ public final class MatchFinder {
         final KeyRanges ranges;
         final LongPredicate files;
         final Limits limits;
+        final TableState state;
+        final AtomicLong kept = new AtomicLong();
         final AtomicLong found = new AtomicLong();
         final AtomicLong visited = new AtomicLong();
         volatile boolean cutShort;
 
-        Search(IndexSpec index, KeyRanges ranges, LongPredicate files, Limits limits) {
+        Search(IndexSpec index, KeyRanges ranges, LongPredicate files, Limits limits, TableState state) {
+            this.state = state;
             this.index = index;
             this.ranges = ranges;
             this.files = files;
@@ -105,7 +109,9 @@ public final class MatchFinder {
                 // Any of the run's other files may have a match too.
             }
             cutShort = true;
-            Arrays.stream(tally.wantedFiles()).forEach(id -> tally.entries.putIfAbsent(id, 1L));
+            long[] wanted = tally.wantedFiles();
+            state.requireListable(kept.addAndGet(wanted.length));
+            Arrays.stream(wanted).forEach(id -> tally.entries.putIfAbsent(id, 1L));
             return tally.entries;
         }
     }

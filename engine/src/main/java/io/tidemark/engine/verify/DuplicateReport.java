@@ -53,7 +53,9 @@ public final class DuplicateReport {
                 && index.duplicateKeys() == null
                 && index.spec().terms().identifyRowsOf(state.schema())
                 // The first import may be yet to come.
-                && !Committed.neverWritten(state);
+                && !Committed.neverWritten(state)
+                && (state.canList(state.files().live().files())
+                        || state.files().with(FileTrait.NOT_UPSERTED).findAny().isEmpty());
     }
 
     /** Whether some count waits for a round of settling, however few its keys. */

@@ -48,6 +48,7 @@ public final class Verifier {
         this.view = view;
         this.index = index;
         this.surveys = new Surveys(view.readers().scheduler(), workers);
+        view.state().requireListable(view.state().files().live().files());
         this.files = view.filesFrom(0).toList();
         this.ids = files.stream().mapToLong(DataFile::id).toArray();
         this.inData = Fingerprints.of(files.size());

@@ -344,7 +344,7 @@ public final class Timeline {
         long slot = log.latestCheckpointSlot();
         while (slot > reached.slot()) {
             try {
-                return Optional.of(log.readCheckpoint(slot, scheduler));
+                return Optional.of(log.readCheckpoint(slot, reached.state(), scheduler));
             } catch (DamagedObjectException trimmedOrDamaged) {
                 long newer = log.latestCheckpointSlot();
                 if (newer == slot) {

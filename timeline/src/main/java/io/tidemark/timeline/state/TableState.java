@@ -119,19 +119,33 @@ public record TableState(
      * would not fit the heap unpacked. One that keeps none passes {@link FileQuery#ANY} instead.
      */
     private Stream<DataFile> listable(Stream<DataFile> all) {
-        long most = Runtime.getRuntime().maxMemory() / HEAP_PER_LISTED_FILE;
-        if (files.paged() == null || files.stored().files() <= most) {
+        if (canList(files.stored().files())) {
             return all;
         }
         int[] taken = {0};
         return all.map(file -> {
-            if (++taken[0] > most / 100) {
-                throw ErrorCode.TOO_LARGE.error("This needs a list of all "
-                        + files.stored().files() + " files of table '" + name() + "', and this server's heap can list "
-                        + most + ". Give it more memory, or narrow the request through an index.");
+            if (++taken[0] > mostListed() / 100) {
+                requireListable(files.stored().files());
             }
             return file;
         });
+    }
+
+    /** Whether so many files would fit this process's heap unpacked. */
+    public boolean canList(long count) {
+        return files.paged() == null || count <= mostListed();
+    }
+
+    public void requireListable(long count) {
+        if (!canList(count)) {
+            throw ErrorCode.TOO_LARGE.error("This needs a list of " + count + " files of table '" + name()
+                    + "', and this server's heap can list " + mostListed()
+                    + ". Give it more memory, or narrow the request through an index.");
+        }
+    }
+
+    private static long mostListed() {
+        return Runtime.getRuntime().maxMemory() / HEAP_PER_LISTED_FILE;
     }
 
     public Stream<DataFile> retainedFiles(long fromId, long toId) {
