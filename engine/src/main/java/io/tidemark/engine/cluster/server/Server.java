@@ -25,6 +25,7 @@ import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
@@ -69,7 +70,7 @@ public final class Server implements AutoCloseable {
 
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
-        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::knownTables);
+        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::heldTables);
         this.host = new Host(
                 node,
                 url,
@@ -188,6 +189,16 @@ public final class Server implements AutoCloseable {
     public List<TableState> knownTables() {
         return tables.loaded().stream()
                 .map(table -> table.timeline().known().state())
+                .filter(state -> !state.header().dropped())
+                .toList();
+    }
+
+    /** Also those that have no name yet. */
+    private List<TableState> heldTables() {
+        return tables.all().stream()
+                .map(HostedTable::timeline)
+                .filter(Timeline::loaded)
+                .map(timeline -> timeline.known().state())
                 .filter(state -> !state.header().dropped())
                 .toList();
     }
