@@ -26,6 +26,7 @@ import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
@@ -166,6 +167,22 @@ public final class SourceTable implements Destination, AutoCloseable {
     /** Also deletes the files that only those snapshots had. */
     public synchronized void expireBefore(long millis) {
         table.expireSnapshots().expireOlderThan(millis).commit();
+    }
+
+    /** Deletes no file, so that writers hardly wait for it. */
+    public synchronized void forgetBefore(long millis) {
+        table.expireSnapshots()
+                .expireOlderThan(millis)
+                .cleanupLevel(CleanupLevel.NONE)
+                .commit();
+    }
+
+    /** By default one commit in a hundred rewrites all manifests, and those that queue behind it would set the p99. */
+    public synchronized void mergeManifestsInSmallSteps() {
+        table.updateProperties()
+                .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
+                .set(TableProperties.MANIFEST_TARGET_SIZE_BYTES, "32768")
+                .commit();
     }
 
     public synchronized int compactions() {

@@ -15,7 +15,9 @@ import java.util.function.Function;
 
 /** Runs a scenario on a followed table. Its writers are the source's own, and never call the cluster. */
 public final class FollowedTrial {
-    private static final Duration BETWEEN_EXPIRIES = Duration.ofSeconds(30);
+    private static final Duration BETWEEN_EXPIRIES = Duration.ofSeconds(2);
+    /** The cluster leaves a source's writers room for this long after their last commit. */
+    static final Duration UNTIL_QUIET = Duration.ofSeconds(62);
 
     private FollowedTrial() {}
 
@@ -23,6 +25,7 @@ public final class FollowedTrial {
         Lake lake = new Lake(rig.asWritersMeet(rig.files().getFirst()), rig.scheduler(), workload.shape());
         try (SourceTable source = new SourceTable(
                 lake, workload, ImitatedS3.CATALOG, rig.catalog().uri())) {
+            source.mergeManifestsInSmallSteps();
             long start = System.nanoTime();
             Table table = rig.client().follow("shipments", ImitatedS3.CATALOG, source.name(), settings.retention());
             Ledger ledger = new Ledger(SourceTable.FIRST_INSTANT);
@@ -37,7 +40,7 @@ public final class FollowedTrial {
             // Each commit writes the list of all snapshots.
             CompletableFuture<?> expiry = rig.scheduler().start(() -> {
                 while (!rig.scheduler().awaitDone(ended, BETWEEN_EXPIRIES)) {
-                    source.expireBefore(
+                    source.forgetBefore(
                             rig.scheduler().nowMillis() - settings.retention().toMillis());
                 }
             });

@@ -72,8 +72,10 @@ public record RiseScenario(
 
     /** These come last, so that the first build of young processes is one that commits feel. */
     private static List<IndexBuild.Result> quietBuilds(Trial trial) {
-        // Upkeep that ingest has left would slow them.
-        if (!trial.get("").hasNonNull("follows")) {
+        if (trial.get("").hasNonNull("follows")) {
+            trial.idle(FollowedTrial.UNTIL_QUIET);
+        } else {
+            // Upkeep that ingest has left would slow them.
             trial.post("/compact");
         }
         List<IndexBuild.Result> builds = new ArrayList<>();
