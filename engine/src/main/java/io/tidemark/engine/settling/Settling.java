@@ -93,7 +93,7 @@ public final class Settling {
 
     /** Whether the tail holds more than its rounds should leave, or is half way to turning readers away. */
     public static boolean isBehind(TableState state, Settings settings) {
-        long usual = IndexShare.usable(state) == null
+        long usual = IndexShare.usable(state) == null || aBuildIsEnding(state, settings)
                 ? ROUNDS_BEHIND * settings.settleKeys()
                 : Math.ceilDiv(settings.settleKeys(), 4);
         Tail tail = state.tail();
@@ -139,8 +139,13 @@ public final class Settling {
         }
         long keys = unsettledKeys(tail);
         int commits = tail.between(tail.log().through(), Long.MAX_VALUE).size();
-        if (keys > Math.min(mostKeysToWait(settings), 2 * settings.settleKeys())
-                || DuplicateReport.awaitsSettling(state)) {
+        if (keys > Math.min(mostKeysToWait(settings), 2 * settings.settleKeys())) {
+            return true;
+        }
+        if (aBuildIsEnding(state, settings) && !isBehind(state, settings)) {
+            return false;
+        }
+        if (DuplicateReport.awaitsSettling(state)) {
             return true;
         }
         if (quick()) {
@@ -235,6 +240,19 @@ public final class Settling {
     private static boolean indexIsComing(TableState state) {
         return IndexShare.usable(state) == null
                 && IndexShare.onKey(state).anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0);
+    }
+
+    /** The first round through a new index reads all of it, and would take the cores from a build that ran beside it. */
+    private static boolean aBuildIsEnding(TableState state, Settings settings) {
+        return IndexShare.usable(state) instanceof Index key
+                && key.backfill().rowsSorted() > settings.taskRows()
+                && state.indexes().values().stream()
+                        .anyMatch(other -> other.building()
+                                && other.maxRowsPerSecond() == 0
+                                && (key.building() || other.id() < key.outcome())
+                                && !other.backfill().finished()
+                                && other.backfill().rowsSorted()
+                                        > key.backfill().rowsSorted() / 2);
     }
 
     private boolean roundUnlessIndexing() {
