@@ -2,6 +2,7 @@ package io.tidemark.engine.isolation;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.task.Lane;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -25,13 +26,16 @@ final class EndpointLimit {
     private static final double NANOS_OF_A_BURST = 0.3e9;
     private static final double MEMORY_OF_USE_NANOS = 20e9;
     private static final int TIMES_THE_LIMIT_IF_URGENT = 4;
+    private static final long STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
     private record Steered(double limit, Room room) {}
 
     private static final class Line {
-        final Deque<CompletableFuture<Boolean>> waiting = new ArrayDeque<>();
+        final Deque<CompletableFuture<Runnable>> waiting = new ArrayDeque<>();
         int inFlight;
         boolean urgent;
+        long movedNanos;
+        int stalls;
     }
 
     private final Scheduler scheduler;
@@ -85,9 +89,9 @@ final class EndpointLimit {
         return limit;
     }
 
-    /** The caller must {@link #leave} once it has had its place. */
-    synchronized CompletableFuture<Boolean> askForPlace(Lane lane, boolean urgent) {
-        CompletableFuture<Boolean> place = new CompletableFuture<>();
+    /** The caller must run the result when its request has ended. */
+    synchronized CompletableFuture<Runnable> askForPlace(Lane lane, boolean urgent) {
+        CompletableFuture<Runnable> place = new CompletableFuture<>();
         Line line = lines.computeIfAbsent(lane, _ -> new Line());
         line.urgent = urgent;
         line.waiting.add(place);
@@ -95,12 +99,25 @@ final class EndpointLimit {
         return place;
     }
 
-    synchronized void leave(Lane lane) {
-        count(lines.computeIfAbsent(lane, _ -> new Line()), -1);
-        admit();
+    private synchronized void leave(Line line, int stallsBefore) {
+        if (line.stalls == stallsBefore) {
+            count(line, -1);
+            admit();
+        }
+    }
+
+    /** Requests that hang, as for one table's files, must not keep the others out. More of them may be waiting. */
+    private void writeOffIfStalled(Line line) {
+        if (line.inFlight > 0 && scheduler.nanoTime() - line.movedNanos > STALL_NANOS) {
+            count(line, -line.inFlight);
+            line.stalls++;
+            line.waiting.forEach(place -> place.complete(() -> {}));
+            line.waiting.clear();
+        }
     }
 
     private void applyLeast() {
+        lines.values().forEach(this::writeOffIfStalled);
         limit = byServer.values().stream()
                 .mapToInt(steered -> steered.room.measuring() ? 1 : (int) steered.limit)
                 .min()
@@ -110,8 +127,10 @@ final class EndpointLimit {
 
     private void admit() {
         for (Optional<Line> next = nextLine(); next.isPresent(); next = nextLine()) {
-            count(next.get(), 1);
-            next.get().waiting.remove().complete(true);
+            Line line = next.get();
+            int stalls = line.stalls;
+            count(line, 1);
+            line.waiting.remove().complete(() -> leave(line, stalls));
         }
     }
 
@@ -128,6 +147,7 @@ final class EndpointLimit {
 
     private void count(Line line, int change) {
         noteUse();
+        line.movedNanos = changedNanos;
         line.inFlight += change;
         inFlight += change;
     }

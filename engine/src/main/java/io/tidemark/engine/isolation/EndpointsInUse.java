@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** Finds the endpoints that commits and lookups are using. */
 final class EndpointsInUse {
     private static final String ABSENT = "tidemark-ping";
+    private static final String BESIDE_THE_LOG = "probe/" + ABSENT;
     /** Names are spread over the stores by their hashes. */
     private static final int NAMES_TO_REACH_EVERY_STORE = 1024;
 
@@ -23,7 +24,7 @@ final class EndpointsInUse {
     EndpointsInUse(ObjectStore store) {
         this.store = store;
         TablePaths paths = new TablePaths(ABSENT);
-        ofCommits = usesOf(Waiter.COMMIT, Stream.concat(Stream.of("log/" + ABSENT), namesIn(paths.uploads())));
+        ofCommits = usesOf(Waiter.COMMIT, Stream.concat(Stream.of(BESIDE_THE_LOG), namesIn(paths.uploads())));
         ofLookups = usesOf(Waiter.LOOKUP, namesIn(paths.work()));
     }
 

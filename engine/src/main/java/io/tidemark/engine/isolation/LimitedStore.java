@@ -68,12 +68,12 @@ public final class LimitedStore extends ForwardingStore {
                 scheduler.giveWay();
                 return request.get();
             }
-            takePlace();
+            Runnable leave = takePlace();
             try {
                 scheduler.giveWay();
                 return request.get();
             } finally {
-                limit.leave(lane);
+                leave.run();
             }
         }
 
@@ -107,18 +107,18 @@ public final class LimitedStore extends ForwardingStore {
 
         /** A folder writes the bytes at once. A bucket gathers them, and the step that sends a part holds its place until that has gone. */
         private void sendStep(Upload upload, byte[] bytes, int offset, int length) {
-            takePlace();
+            Runnable leave = takePlace();
             CompletableFuture<?> sent = CompletableFuture.completedFuture(true);
             try {
                 scheduler.giveWay();
                 sent = upload.send(bytes, offset, length);
             } finally {
-                sent.whenComplete((_, _) -> limit.leave(lane));
+                sent.whenComplete((_, _) -> leave.run());
             }
         }
 
-        private void takePlace() {
-            scheduler.await(limit.askForPlace(lane, urgent.getAsBoolean()));
+        private Runnable takePlace() {
+            return scheduler.await(limit.askForPlace(lane, urgent.getAsBoolean()));
         }
     }
 }

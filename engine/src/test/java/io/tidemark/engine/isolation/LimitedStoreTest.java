@@ -81,6 +81,17 @@ class LimitedStoreTest {
     }
 
     @Test
+    void aRequestThatHangsLosesItsPlace() {
+        var unused = scheduler.fork(() -> store.get("a/slow"));
+        begun.join();
+
+        clock.sleep(Duration.ofMillis(2500));
+        letCommitsFlow();
+
+        assertThat(store.stat("a/x")).isEmpty();
+    }
+
+    @Test
     void aSilentServersLimitEnds() {
         store.stat("a/x");
         assertThat(limits.least()).isOne();
