@@ -34,6 +34,8 @@ Until now a vector held only deletes up to its file's `foldedThrough`. Three pla
 
 Seed 463 then showed that this test of a copy could turn false again: each new delete or fold of a file excused all its older copies, so a file that kept losing rows kept copies of erased ones. Upserts could do the same. Cleanup now reads the vector of such a file.
 
+Seed 2165 showed the same kind of fault in the second. Entries were erased up to the horizon while nothing was left to fold. After more upserts, the next rewrite recorded the earlier `foldedThrough` again, and `verify` missed the entries that were gone. That instant now never falls.
+
 ## Compaction
 
 Positions must not move under the search, and a compaction that began earlier must not bring rows back. My first design ended every running compaction, so frequent deletions would have starved it. The second waited for the running round, which can take minutes.

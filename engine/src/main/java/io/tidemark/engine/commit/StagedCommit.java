@@ -1,5 +1,7 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -37,23 +39,32 @@ record StagedCommit(Term term, Committed whole) {
             return term.record(whole);
         }
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, Duration.ZERO)) {
-            List<List<DataFile>> pages = Groups.ofSize(
-                    whole.filesBeforeTheirInstant(term.state(), term.scheduler().nowMillis()), pageFiles);
-            stage(job, pages);
-            List<String> files = whole.claim().files();
-            // Cleanup looks only in the state for the receipts of the files that it may delete.
-            if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
-                    || !files.stream().allMatch(Locations::isUri)) {
-                return term.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
+            try {
+                return recordUnder(job, pageFiles);
+            } catch (TidemarkException e) {
+                // A refusal would tell the client that no copy of its request can commit.
+                throw e.code() == ErrorCode.REFUSED && !term.state().pinned(job.pin()) ? Term.ended() : e;
             }
-            List<ReceiptKey> keys =
-                    files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
-            return term.record(whole.with(new StagedParts(
-                    job.pin(),
-                    pages.size(),
-                    new ReceiptArchiver(term).storeAhead(job, keys),
-                    key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)));
         }
+    }
+
+    private Outcome recordUnder(Job job, int pageFiles) {
+        List<List<DataFile>> pages = Groups.ofSize(
+                whole.filesBeforeTheirInstant(term.state(), term.scheduler().nowMillis()), pageFiles);
+        stage(job, pages);
+        List<String> files = whole.claim().files();
+        // Cleanup looks only in the state for the receipts of the files that it may delete.
+        if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
+                || !files.stream().allMatch(Locations::isUri)) {
+            return term.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
+        }
+        List<ReceiptKey> keys =
+                files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
+        return term.record(whole.with(new StagedParts(
+                job.pin(),
+                pages.size(),
+                new ReceiptArchiver(term).storeAhead(job, keys),
+                key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)));
     }
 
     private void stage(Job job, List<List<DataFile>> pages) {

@@ -158,7 +158,8 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
                         .isEmpty();
         return (state.following() != null && tail.log().sourceKey() == null) || allFolded
                 ? state.horizon()
-                : Math.min(state.horizon(), file.foldedThrough());
+                // A rewrite may have gone further while nothing was left to fold, and those entries do not come back.
+                : Math.max(erasedOf(file).through(), Math.min(state.horizon(), file.foldedThrough()));
     }
 
     private static List<List<DataFile>> groupsOf(Term term, List<DataFile> files) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
@@ -137,6 +138,25 @@ class DeletionTest {
             story.client.execute(new Clean(60L, false));
 
             assertThat(story.cluster.stores(copy)).isFalse();
+        });
+    }
+
+    @Test
+    void erasedEntriesStayAccountedForOnceTheirFileHasDeletesToFold() {
+        Story.tell(Story.TAGGED, story -> {
+            story.client.execute(new Settle(story.write(row(1, "a"), row(2, "b"), row(3, "z"), row(4, "z")), true));
+            story.build(Layout.SORTED, "tag");
+            story.client.deleteWhere("first", tagIs("a"));
+            story.cleanAll();
+            story.client.execute(new Settle(story.delete(3), true));
+            story.write(row(5, "b"), row(6, "b"), row(7, "z"));
+            story.merge("tag", id -> row(100 + id, "z"));
+            story.client.execute(new Settle(story.state().instant(), true));
+
+            story.client.deleteWhere("second", tagIs("b"));
+            story.cleanAll();
+
+            story.client.verify("tag");
         });
     }
 
