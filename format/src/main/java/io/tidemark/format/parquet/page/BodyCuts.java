@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the decompression of one page's body can begin and end. Each map takes a place in the body to one in its stored bytes. */
 final class BodyCuts {
-    private static final int LEAST_VERBATIM_BYTES = 1 << 10;
+    /** Shorter literals would make a map three times as large, and a row only a little cheaper. */
+    private static final int LEAST_VERBATIM_BYTES = 4 << 10;
+
     private static final int MOST_BYTES_BETWEEN_ENDS = 32 << 10;
     private static final int ZSTD_FEED_BYTES = 2 << 10;
 

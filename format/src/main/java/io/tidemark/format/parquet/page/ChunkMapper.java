@@ -194,8 +194,12 @@ public final class ChunkMapper {
         }
         Map.Entry<Integer, Integer> start = body.cuts().startBefore(from);
         Map.Entry<Integer, Integer> stop = body.cuts().endAfter(body.placeOf(next));
-        while (next < end && body.placeOf(next + 1) <= stop.getKey() && body.verbatimAround(next) == null) {
-            next++;
+        while (next < end
+                && body.placeOf(next + 1) <= Math.max(stop.getKey(), from + pieceBytes / 2)
+                && body.verbatimAround(next) == null) {
+            if (body.placeOf(++next) > stop.getKey()) {
+                stop = body.cuts().endAfter(body.placeOf(next));
+            }
         }
         add(
                 body,

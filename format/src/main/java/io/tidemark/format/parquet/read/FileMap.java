@@ -26,7 +26,7 @@ public record FileMap(List<ChunkMap> chunks) {
     private static final Envelope ENVELOPE = new Envelope("TMPM", 1);
     private static final int LEAST_PIECE_BYTES = 4 << 10;
     /** A cold reader takes the whole map in one request, so a larger file gets larger pieces. */
-    private static final int USUAL_MOST_PIECES = 1 << 17;
+    private static final int USUAL_MOST_PIECES = 1 << 16;
 
     private static final int BYTES_PER_PIECE_WHILE_DECODED = 56;
     private static final int FINE_PIECE_BYTES = 16 << 10;
