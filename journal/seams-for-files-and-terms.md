@@ -36,7 +36,7 @@ Each caller was read and given the question that it means. Keys are made only by
 The first plan was a record `IndexTerm(path, function)` in the stored spec. It would have changed the stored form and the
 messages to 0.4.0's workers before any term needed it, so the spec still stores columns.
 
-These places still assume a plain column, and must change with the first real term:
+These places still assumed a plain column, and changed with [the first real terms](index-terms.md):
 
 - `IndexSpec.placeOf` and `Included.of` take a term's value for its column's, which a function breaks.
 - `Meanings` and `Probe.conditionOn` describe a term by its value, and must include its function.

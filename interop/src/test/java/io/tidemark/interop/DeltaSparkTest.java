@@ -313,6 +313,22 @@ class DeltaSparkTest {
         }
     }
 
+    @Test
+    void indexesOnFieldsOutlastARenaming() {
+        sql(
+                "CREATE TABLE $ (id int, dest struct<code:string>, legs array<struct<town:string>>) USING delta TBLPROPERTIES ('delta.columnMapping.mode' = 'name')");
+        sql("INSERT INTO $ VALUES (1, struct('N1 9GU'), array(struct('Hull'), struct('York'))), (2, null, array())");
+        follow();
+        table.createIndex(IndexDefinition.of("code", "no_spaces(dest.code)")).awaitReady();
+        table.createIndex(IndexDefinition.of("town", "legs[].town")).awaitReady();
+        sql("ALTER TABLE $ RENAME COLUMN dest.code TO zip");
+        sql("ALTER TABLE $ RENAME COLUMN legs.element.town TO city");
+        sql("INSERT INTO $ VALUES (3, struct('N19GU'), array(struct('York')))");
+        assertThat(ids("code", "N 19GU")).containsExactly(1, 3);
+        assertThat(ids("town", "York")).containsExactly(1, 3);
+        assertExact("town");
+    }
+
     private void follow() {
         table = cluster.client.followDelta(name, place.toUri().toString(), null);
     }

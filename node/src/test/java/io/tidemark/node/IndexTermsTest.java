@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -109,6 +110,21 @@ class IndexTermsTest {
     }
 
     @Test
+    void aLongListIsNotFetchedForEachOfItsElements() {
+        Api table = parcels("long_list");
+        write(
+                table,
+                "{'id': 'a', 'codes': "
+                        + IntStream.range(0, 20_000)
+                                .mapToObj(i -> "'" + i + "'")
+                                .toList() + "}");
+        build(table, "codes", "'columns': ['codes[]']");
+        Api.Reply reply = table.lookup("codes", "{'prefix': '', 'order': 'index', 'columns': ['id']}");
+        assertThat(reply.column("id")).containsExactly("a");
+        assertThat(reply.ok().at("/stats/data_reads").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void fieldsOfOneListPairUpAndAnEmptyListHidesNoRowFromTheFirstColumn() {
         Api table = parcels("paired");
         build(table, "pairs", "'columns': ['legs[].town', 'legs[].km'], 'layout': 'hash'");
@@ -164,6 +180,20 @@ class IndexTermsTest {
                                         .invalid())
                         .contains(cause));
         assertThat(table.get("/rows?columns=codes%5B%5D").invalid()).contains("Name the list");
+    }
+
+    @Test
+    void termsWaitUntilEveryNodeKnowsThem(@TempDir Path dir) {
+        try (TestCluster held = new TestCluster(dir)) {
+            Api table = held.start("both", "--feature-level", "3")
+                    .createTable("held", "", "id string", "to struct<zip:int>");
+            for (String columns : List.of("['to.zip']", "['upper(id)']", "['id'], 'include': ['to.zip']")) {
+                table.post("/indexes", "{'name': 'early', 'columns': " + columns + "}")
+                        .fails(409, "refused");
+            }
+            assertThat(table.get("/rows?columns=to.zip").fails(409, "refused")).contains("feature level 4");
+            table.buildIndex("id", "id");
+        }
     }
 
     private static Api parcels(String name) {

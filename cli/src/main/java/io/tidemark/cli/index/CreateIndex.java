@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,7 +40,8 @@ final class CreateIndex extends TableBoundCommand {
             split = ",",
             converter = ListedName.class,
             paramLabel = "COLUMN",
-            description = "The columns to index. On the table's key it is the record-key index.")
+            description =
+                    "The columns to index, or terms such as a.b, a[].b and upper(no_spaces(a)). On the table's key it is the record-key index.")
     private List<String> columns;
 
     @Option(names = "--name", paramLabel = "INDEX", description = "Default: the columns' names, joined by _.")
@@ -71,7 +73,8 @@ final class CreateIndex extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        String chosen = name == null ? String.join("_", columns).replaceAll("[^A-Za-z0-9_-]", "_") : name;
+        String chosen =
+                name == null ? columns.stream().map(CreateIndex::inName).collect(Collectors.joining("_")) : name;
         long start = System.nanoTime();
         Index index = table.createIndex(new IndexDefinition(chosen, columns, layout, maxRowsPerSecond, include));
         String names = table.name() + " " + chosen;
@@ -99,6 +102,12 @@ final class CreateIndex extends TableBoundCommand {
         if (onKey) {
             tellDuplicates(counted.duplicateKeys(), names);
         }
+    }
+
+    private static String inName(String term) {
+        return term.replaceFirst("^((?:upper|lower|no_spaces)\\(.*?)\\)+$", "$1")
+                .replace("[]", "")
+                .replaceAll("[^A-Za-z0-9_-]", "_");
     }
 
     private void tellDuplicates(@Nullable Long duplicates, String names) {

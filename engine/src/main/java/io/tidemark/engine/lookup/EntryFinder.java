@@ -62,7 +62,7 @@ final class EntryFinder {
                                 file -> scan(file, new KeyRanges(ranges), new Collector(window, search.addresses())));
             }
         }
-        List<Entry> found = window.finish();
+        List<Entry> found = spec.terms().ofElements() ? FirstMatches.inWindow(window.finish()) : window.finish();
         return spec.encodesKeyOf(view.state().schema()) ? withoutDisplaced(found) : found;
     }
 

@@ -10,12 +10,12 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * which that is, so a page needs to know nothing of those before it.
  */
 record FirstMatches(IndexSpec index, KeyRanges ranges, boolean descending, List<Column> wanted) {
+    /** Leaves each row its first entry, so that a long list is fetched once for a window and not once for each element. */
+    static List<Entry> inWindow(List<Entry> entries) {
+        Set<Long> seen = new HashSet<>();
+        return entries.stream().filter(entry -> seen.add(entry.address())).toList();
+    }
+
     /** The wanted columns, and then any that only the keys need. */
     List<Column> columns() {
         return RowFetcher.union(wanted, index.terms().sources());
@@ -31,16 +37,13 @@ record FirstMatches(IndexSpec index, KeyRanges ranges, boolean descending, List<
     /** Takes a row of the {@link #columns} for each entry. */
     Iterator<Row> among(Iterator<Row> rows) {
         KeyBatchBuilder keys = index.terms().keysOfRows(columns(), new KeyBuffer());
-        Map<Long, KeyRange> firstEntries = new HashMap<>();
         return new Lookahead<>() {
             @Override
             protected @Nullable Row read() {
                 while (rows.hasNext()) {
                     Row row = rows.next();
                     byte[] entry = Objects.requireNonNull(row.entryKey());
-                    if (firstEntries
-                            .computeIfAbsent(row.address(), _ -> firstEntryOf(row, keys))
-                            .contains(entry, 0, entry.length)) {
+                    if (firstEntryOf(row, keys).contains(entry, 0, entry.length)) {
                         return new Row(row.address(), Arrays.copyOf(row.values(), wanted.size()), entry);
                     }
                 }

@@ -139,16 +139,10 @@ final class RowFetcher {
     }
 
     private List<Row> fetch(List<Entry> entries, ReadRoom room) {
-        Map<Long, Row> live =
-                fetch(
-                                entries.stream()
-                                        .mapToLong(Entry::address)
-                                        .sorted()
-                                        .distinct()
-                                        .toArray(),
-                                room)
-                        .stream()
-                        .collect(Collectors.toMap(Row::address, row -> row));
+        Map<Long, Row> live = fetch(
+                        entries.stream().mapToLong(Entry::address).sorted().toArray(), room)
+                .stream()
+                .collect(Collectors.toMap(Row::address, row -> row));
         return entries.stream()
                 .filter(entry -> live.containsKey(entry.address()))
                 .map(entry -> new Row(
