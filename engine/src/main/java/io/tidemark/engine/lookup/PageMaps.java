@@ -119,7 +119,10 @@ final class PageMaps {
                     readers.cache().put(tried, startNanos, 0);
                 }
                 pause = made
-                        ? allowance.pauseAfter(file.source().size(), scheduler.nanoTime())
+                        ? allowance.pauseAfter(
+                                file.source().size(),
+                                source.known().files().live().bytes(),
+                                scheduler.nanoTime())
                         : scheduler.since(startNanos).multipliedBy(REST_PER_LOOK);
             } catch (TidemarkException e) {
                 LOG.debug("Reads go on without a map of {}", file.source().location(), e);

@@ -10,12 +10,23 @@ class MappingAllowanceTest {
     void aDayOfLookupsMapsUnderAHundredthOfAHugeTable() {
         MappingAllowance allowance = new MappingAllowance();
         int files = 0;
-        int atOnce = 0;
+
         for (long nanos = 0; nanos < Duration.ofDays(1).toNanos(); files++) {
-            atOnce += nanos == 0 ? 1 : 0;
-            nanos += allowance.pauseAfter(500_000_000, nanos).toNanos();
+
+            nanos += allowance
+                    .pauseAfter(500_000_000, 240_000 * 500_000_000L, nanos)
+                    .toNanos();
         }
-        assertThat(atOnce).isBetween(10, 20);
+
         assertThat(files).isBetween(1000, 240_000 / 100);
+    }
+
+    @Test
+    void aSmallTableIsMappedAtOnceButNotEachRewriteOfIt() {
+        MappingAllowance allowance = new MappingAllowance();
+        for (int file = 0; file < 8; file++) {
+            assertThat(allowance.pauseAfter(1 << 29, 4L << 30, 0)).isZero();
+        }
+        assertThat(allowance.pauseAfter(1 << 29, 4L << 30, 0)).isPositive();
     }
 }

@@ -18,10 +18,15 @@ public record FileEnd(long start, byte[] bytes) {
     /** An offset index takes about 12 bytes for a page, and pages have several thousand. */
     private static final int FILE_BYTES_PER_INDEX_BYTE = 256;
 
+    /** Enough for pages of 1 MB, which large files usually have. */
+    private static final long INDEX_BYTES_OF_A_LARGE_FILE = 32 << 10;
+
     /** Reads the footer, and what is likely to hold the offset indexes, which writers put just before it. */
     public static FileEnd read(StoredFile file, long size, int footerLength, Scheduler scheduler) {
         long indexBytes = size / FILE_BYTES_PER_INDEX_BYTE;
-        long before = size <= WHOLE_FILE_BYTES ? size : indexBytes <= WHOLE_FILE_BYTES ? indexBytes : 0;
+        long before = size <= WHOLE_FILE_BYTES
+                ? size
+                : indexBytes <= WHOLE_FILE_BYTES ? indexBytes : INDEX_BYTES_OF_A_LARGE_FILE;
         long start = Math.max(0, size - footerLength - before);
         Slice whole = new Slice(file.location(), 0, size);
         return new FileEnd(start, file.store().readPart(whole, file.etag(), start, size - start, scheduler));
