@@ -4,7 +4,6 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.health.ClusterHealth;
@@ -137,10 +136,10 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+    public void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
         String location = excerpt.extent().location();
         reading(location, () -> {
-            holder(location).visitParts(excerpt, scheduler, visitor);
+            holder(location).readInTurn(excerpt, visitor);
             return true;
         });
     }

@@ -4,7 +4,6 @@ import io.tidemark.core.Buffers;
 import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -78,7 +77,7 @@ public final class FolderStore implements ObjectStore {
 
     /** Opening a file and looking at it cost ten times as much as reading a few KB. */
     @Override
-    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+    public void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
         List<Slice> parts = excerpt.parts();
         byte[] buffer = Buffers.take(
                 Math.toIntExact(parts.stream().mapToLong(Slice::length).max().orElse(0)));

@@ -53,6 +53,13 @@ public interface ObjectStore extends AutoCloseable {
         }
     }
 
+    /** How a near store does {@link #visitParts}. Unlike that, wrappers pass it on whole. */
+    default void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
+        for (int i = 0; i < excerpt.parts().size(); i++) {
+            visitor.accept(ByteBuffer.wrap(read(excerpt.parts().get(i), excerpt.etag())), i);
+        }
+    }
+
     /** As {@link #readParts}, for one part of an extent. */
     default byte[] readPart(
             Slice extent, @Nullable String etag, long relativeOffset, long length, Scheduler scheduler) {

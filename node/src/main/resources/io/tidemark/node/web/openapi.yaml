@@ -157,6 +157,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Upkeep"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/map:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: map
+      summary: Map the pages of all of other writers' files
+      responses:
+        "200":
+          description: How many files have a map or need none
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [files]
+                properties:
+                  files: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/clean:
     parameters: [{$ref: "#/components/parameters/table"}]
     post:

@@ -2,10 +2,8 @@ package io.tidemark.store.wrapper;
 
 import io.tidemark.core.JobCosts;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.core.Scheduler;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
@@ -48,15 +46,9 @@ public final class CountingStore extends ForwardingStore {
 
     /** Each part counts as a request. */
     @Override
-    public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
+    public void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
         adders.get(RequestKind.READ.ordinal()).requests().add(excerpt.parts().size() - 1L);
-        around(
-                RequestKind.READ,
-                excerpt.parts().stream().mapToLong(Slice::length).sum(),
-                () -> {
-                    inner.visitParts(excerpt, scheduler, visitor);
-                    return true;
-                });
+        super.readInTurn(excerpt, visitor);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.store.wrapper;
 
 import io.tidemark.store.Distance;
+import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
@@ -9,9 +10,11 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
 import io.tidemark.store.health.StoreHealth;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -53,6 +56,17 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         run(RequestKind.READ, slice.length(), () -> holder(slice.location()).read(slice, etag, target, targetOffset));
+    }
+
+    @Override
+    public void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
+        around(
+                RequestKind.READ,
+                excerpt.parts().stream().mapToLong(Slice::length).sum(),
+                () -> {
+                    holder(excerpt.extent().location()).readInTurn(excerpt, visitor);
+                    return true;
+                });
     }
 
     @Override

@@ -20,6 +20,6 @@ public final class NearStore extends ForwardingStore {
 
     @Override
     public void visitParts(Excerpt excerpt, Scheduler scheduler, ObjIntConsumer<ByteBuffer> visitor) {
-        inner.visitParts(excerpt, scheduler, visitor);
+        inner.readInTurn(excerpt, visitor);
     }
 }
