@@ -10,6 +10,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.identity.StaleProofs;
+import io.tidemark.engine.cluster.panel.Panelist;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.format.parquet.FooterPacks;
@@ -279,6 +280,11 @@ public final class Node implements AutoCloseable {
             routes.add(HttpTransport.workerRoute(worker::handle));
             stops.push(worker::close);
             worker.start();
+        }
+        if (!options.role.serves()) {
+            Panelist panelist = new Panelist(context.with(scheduler, direct));
+            stops.push(panelist::close);
+            routes.add(HttpTransport.route(panelist::handle));
         }
         routes.add(new HealthRoute(cluster.health(), unfitness, unreadableTables).route());
         http.serve(new PeerGate(proofs, scheduler).guarding(routes));

@@ -54,6 +54,11 @@ public record ReadOptions(
         }
     }
 
+    /** Null for the latest. */
+    public @Nullable Long namedInstant() {
+        return after == null ? at : Long.valueOf(PageToken.parse(after).instant());
+    }
+
     public ReadOptions withAt(long instant) {
         return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag);
     }

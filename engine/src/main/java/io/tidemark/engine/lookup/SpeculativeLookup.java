@@ -26,7 +26,10 @@ final class SpeculativeLookup {
     }
 
     /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
-    Answer answer(Predicate<TableState> worthwhile) {
+    Answer answer(ReadOptions options, Predicate<TableState> worthwhile) {
+        if (options.namedInstant() instanceof Long instant) {
+            return lookup.apply(source.including(instant));
+        }
         TableState fresh = source.fresh(() -> begin(worthwhile));
         if (early != null) {
             if (early.instant() == fresh.instant()) {

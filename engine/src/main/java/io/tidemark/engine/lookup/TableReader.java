@@ -205,7 +205,7 @@ public final class TableReader {
     }
 
     public Answer scan(ReadOptions options) {
-        TableState state = source.fresh();
+        TableState state = options.namedInstant() instanceof Long instant ? source.including(instant) : source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = columns(state, options);
         timeUnits.checkRead(state, start.instant(), columns.stream());
@@ -272,7 +272,7 @@ public final class TableReader {
                     check.accept(state, question);
                     return answer(state, question, options, fetches);
                 })
-                .answer(known -> cheapToLose(question(known, indexName, condition, files, options)));
+                .answer(options, known -> cheapToLose(question(known, indexName, condition, files, options)));
     }
 
     /** A count does nearly all its work before its first row. */

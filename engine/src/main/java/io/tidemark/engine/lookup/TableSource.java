@@ -23,6 +23,11 @@ public interface TableSource {
         return fresh();
     }
 
+    /** As {@link #fresh}, for a read of that instant, which may go on while the store is away. */
+    default TableState including(long instant) {
+        return fresh();
+    }
+
     /** The newest state that is at hand, which may lack commits. */
     default TableState known() {
         return fresh();

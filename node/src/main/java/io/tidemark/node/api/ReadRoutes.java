@@ -59,7 +59,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
-        ReadMemory.reserveScan(exchange, server.table(Paths.table(exchange)), reply.format(), options);
+        ReadMemory.reserveScan(exchange, target.stateFor(options), reply.format(), options);
         Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
         try (Answer answer = read(target, options, maxLag, reader -> reader.scan(options))) {
             nameSnapshot(exchange, target.snapshotRead(answer.instant(), options.columns(), null));
@@ -107,8 +107,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         }
 
         ReadMemory.reserveSearch(exchange, request);
-        Function<List<Column>, Condition> condition = columns ->
-                Conditions.parse(request, columns, () -> InputProperties.rulesOf(server.table(Paths.table(exchange))));
+        Function<List<Column>, Condition> condition =
+                columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.stateFor(options)));
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");

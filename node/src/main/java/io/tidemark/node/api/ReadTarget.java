@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.SourceView;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
@@ -30,6 +31,14 @@ final class ReadTarget {
             chosen = server.table(name);
         }
         return chosen;
+    }
+
+    /** The table as a read with these options would find it. */
+    TableState stateFor(ReadOptions options) {
+        return options.namedInstant() instanceof Long instant
+                ? CurrentTable.call(
+                        server, name, () -> server.reader(name).source().including(instant))
+                : server.table(name);
     }
 
     /** @param maxLag how far a followed table may be behind its source, or null for a read of an earlier instant */

@@ -49,6 +49,7 @@ public final class Cluster {
     private final ModelSource source;
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
+    private double shareWithNoCache = 0.3;
 
     public Cluster(World world, Schema schema, Retention retention, Settings settings) {
         this.world = world;
@@ -62,13 +63,24 @@ public final class Cluster {
 
     /** Starts the nodes, creates the table, and runs the world until the script ends. */
     public void run(int serverCount, int workerCount, int slots, Consumer<Client> script) {
-        IntStream.range(0, serverCount).forEach(i -> servers.add(new Machine(this, "server-" + i, 0, Oddity.NONE)));
+        IntStream.range(0, serverCount).forEach(_ -> addServer());
         IntStream.range(0, workerCount).forEach(i -> workers.add(new Machine(this, "worker-" + i, slots, Oddity.NONE)));
         Client director = client("director");
         world.runUntil(director.process().launch(() -> {
             director.ask("create", (server, host) -> server.createTable(table));
             script.accept(director);
         }));
+    }
+
+    /** Before the run, for a story that counts requests: every cache keeps everything, and no reply is slow. */
+    public void makeNodesQuick() {
+        shareWithNoCache = 0;
+        network.setMeanLatency(Duration.ofMillis(1));
+    }
+
+    public Machine addServer() {
+        servers.add(new Machine(this, "server-" + servers.size(), 0, Oddity.NONE));
+        return servers.getLast();
     }
 
     public void addWorker(Oddity oddity, int slots) {
@@ -139,7 +151,7 @@ public final class Cluster {
 
     NodeContext contextOf(SimulatedProcess process, Oddity oddity, ObjectStore store, Proofs proofs) {
         // Eviction is not repeatable, so a cache keeps everything or nothing. The latter cannot hide a deletion.
-        ReadCache cache = new ReadCache(process, world.dice().chance(0.3) ? 0 : Long.MAX_VALUE);
+        ReadCache cache = new ReadCache(process, world.dice().chance(shareWithNoCache) ? 0 : Long.MAX_VALUE);
         Transport transport = new SimulatedTransport(process, oddity, network, this::machine, proofs);
         return new NodeContext(process, store, cache, transport, new CompositeMeterRegistry(), settings)
                 .following(new ModelSources(source, process, world.dice()));

@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.identity.Doorkeeper;
 import io.tidemark.engine.cluster.identity.Proofs;
+import io.tidemark.engine.cluster.panel.Panelist;
 import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A server or a worker, through all its restarts. */
@@ -34,6 +36,7 @@ public final class Machine {
     private Duration clockError = Duration.ZERO;
     private @Nullable Server server;
     private @Nullable Worker worker;
+    private @Nullable UnaryOperator<byte[]> calls;
     private @Nullable Doorkeeper doorkeeper;
     private Runnable shutdown = () -> {};
     private final Map<String, Long> checkedInstants = new HashMap<>();
@@ -92,7 +95,7 @@ public final class Machine {
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsServer(String pass, byte[] message) {
-        return receive(server, (listening, host) -> ifAdmitted(pass, () -> listening.handle(message)));
+        return receive(calls, (listening, host) -> ifAdmitted(pass, () -> listening.apply(message)));
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsWorker(String pass, byte[] message) {
@@ -124,6 +127,7 @@ public final class Machine {
                 }
             });
             server = started;
+            calls = started::handle;
             start = started::start;
             shutdown = () -> {
                 started.handOver();
@@ -133,6 +137,7 @@ public final class Machine {
             process.afterEachStep(() -> started.knownTables().forEach(this::checkHistory));
         } else {
             worker = new Worker(node.reachableAt(name), name, workerSlots);
+            calls = new Panelist(node)::handle;
             start = worker::start;
             shutdown = worker::close;
         }

@@ -293,6 +293,7 @@ final class Mutations {
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     CopyMutations.ALL,
+                    PanelMutations.ALL,
                     GrowthMutations.ALL,
                     PageMutations.ALL,
                     EvidenceMutations.ALL,

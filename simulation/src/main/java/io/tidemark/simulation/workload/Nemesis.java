@@ -16,23 +16,34 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Harms the cluster. Each seed uses only some kinds of harm, so that no kind always hides another. */
 final class Nemesis {
     private static final double LONGEST_MILLIS = 15_000;
+    private static final int MOST_SERVERS = 4;
 
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
     private final List<Runnable> harms;
+    private final Consumer<Machine> onNewServer;
 
-    Nemesis(Cluster cluster) {
+    Nemesis(Cluster cluster, Consumer<Machine> onNewServer) {
+        this.onNewServer = onNewServer;
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice();
-        this.harms = some(
-                List.of(this::crash, this::pause, this::partition, this::jumpClock, this::loseRun, this::hideFile));
+        this.harms = some(List.of(
+                this::crash,
+                this::pause,
+                this::partition,
+                this::jumpClock,
+                this::stopClocks,
+                this::addServer,
+                this::loseRun,
+                this::hideFile));
     }
 
     void begin() {
@@ -85,9 +96,11 @@ final class Nemesis {
 
     /** Cuts a machine off from some others, and maybe from the store, in one direction or both. */
     private void partition() {
+        partition(victim().name(), duration());
+    }
+
+    private void partition(String victim, Duration duration) {
         world.reach(RarePath.PARTITION);
-        String victim = victim().name();
-        Duration duration = duration();
         for (String other : some(Stream.concat(cluster.machines().stream().map(Machine::name), Stream.of(Call.STORE))
                 .toList())) {
             int direction = dice.nextInt(4);
@@ -104,6 +117,32 @@ final class Nemesis {
         world.reach(RarePath.CLOCK_JUMP);
         victim().setClockError(
                         dice.millis(100, Ending.WORST_CLOCK_ERROR.toMillis()).multipliedBy(dice.among(-1, 1)));
+    }
+
+    private void stopClocks() {
+        Machine victim = victim();
+        Duration duration = duration();
+        cluster.faults().stopClocks(victim.process(), duration);
+        if (dice.nextBoolean()) {
+            victim.process().pauseFor(duration);
+        } else {
+            partition(victim.name(), duration);
+        }
+    }
+
+    /** Often it can reach no other node, and they may have lost the store. */
+    private void addServer() {
+        if (cluster.servers().size() >= MOST_SERVERS) {
+            return;
+        }
+        world.reach(RarePath.SERVER_ADDED);
+        List<Machine> others = cluster.machines();
+        Machine added = cluster.addServer();
+        onNewServer.accept(added);
+        Duration duration = duration();
+        for (String lost : List.of(added.name(), Call.STORE).subList(0, dice.nextInt(3))) {
+            others.forEach(other -> cluster.faults().cut(other.name(), lost, duration));
+        }
     }
 
     /** One in the store, which no other table shares. The auditor still reads it, and so checks every answer. */

@@ -7,6 +7,7 @@ import io.tidemark.engine.follow.Follower;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.source.ModelSource;
@@ -74,7 +75,7 @@ public final class RandomRun {
     }
 
     private void direct(Client director) {
-        Nemesis nemesis = new Nemesis(cluster);
+        Nemesis nemesis = new Nemesis(cluster, this::watch);
         SourceWriter sourceWriter = followed ? followSource(director) : null;
         if (dice.chance(0.2)) {
             cluster.addWorker(
@@ -97,6 +98,7 @@ public final class RandomRun {
             Client operator = user("operator-" + i);
             repeat(operator, Duration.ofMillis(3000), new Operator(cluster, operator)::step);
         }
+        cluster.servers().forEach(this::watch);
         Client counter = user("counter");
         repeat(counter, Duration.ofMillis(400), new Reader(cluster, counter)::countBesideTheTail);
         Client engine = user("engine");
@@ -151,6 +153,12 @@ public final class RandomRun {
 
     private static boolean holdsMovedKeysOrReceipts(String location) {
         return location.contains("/work/") && (location.endsWith(".keys") || location.endsWith(".receipts"));
+    }
+
+    /** A stale answer lasts only moments, so some users do nothing but ask one server for the latest instant. */
+    private void watch(Machine server) {
+        Client watcher = user("watcher-of-" + server.name()).through(server);
+        repeat(watcher, Duration.ofMillis(dice.among(100, 1000)), watcher::table);
     }
 
     private void startWriters() {

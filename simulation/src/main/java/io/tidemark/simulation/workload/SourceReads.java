@@ -161,7 +161,8 @@ final class SourceReads {
 
     private void readLatest() {
         Duration maxLag = Duration.ofMillis(dice.among(0, 0, 0, 300, 2_000));
-        int oldest = source.placeInHistory(maxLag);
+        int oldest = source.placeInHistory(
+                maxLag.isZero() ? maxLag : maxLag.plus(cluster.faults().uncountedTime()));
         Reply reply = client.ask("latest", (server, _) -> {
             server.source(Cluster.TABLE).catchUpWithin(maxLag);
             return scan(server, ReadOptions.LATEST);

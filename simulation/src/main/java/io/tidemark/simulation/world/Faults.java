@@ -21,6 +21,8 @@ public final class Faults {
         static final Rates NONE = new Rates(0, 0, 0, 0, List.of());
     }
 
+    private static final Duration UNTIL_SET_RIGHT = Duration.ofSeconds(2);
+
     private record Link(String from, String to) {}
 
     private record Refusal(Predicate<Call> calls, Function<Call, TidemarkException> error) {}
@@ -33,6 +35,7 @@ public final class Faults {
     private final Map<String, Long> wrongBytes = new HashMap<>();
     private final List<Predicate<String>> swallowed = new ArrayList<>();
     private Rates rates = Rates.NONE;
+    private Duration clockStop = Duration.ZERO;
 
     public Faults(World world) {
         this.world = world;
@@ -48,6 +51,21 @@ public final class Faults {
         world.note(() -> "cut " + from + " > " + to + " for " + duration);
         cuts.add(link);
         world.after(duration, () -> cuts.remove(link));
+    }
+
+    /** Does nothing while another's clocks are behind, since a panel that no newcomer can reach needs one true clock. */
+    public void stopClocks(SimulatedProcess process, Duration duration) {
+        if (clockStop.isZero()) {
+            world.reach(RarePath.CLOCKS_STOPPED);
+            process.stopClocksFor(duration, UNTIL_SET_RIGHT);
+            clockStop = duration;
+            world.after(duration.plus(UNTIL_SET_RIGHT), () -> clockStop = Duration.ZERO);
+        }
+    }
+
+    /** The time that one node may have failed to count during its last two seconds. */
+    public Duration uncountedTime() {
+        return clockStop;
     }
 
     /** Every node finds the object missing for a while. */

@@ -11,12 +11,16 @@ public final class Network {
 
     private final World world;
     private final Faults faults;
-    private final long meanLatencyNanos;
+    private long meanLatencyNanos;
 
     public Network(World world, Faults faults) {
         this.world = world;
         this.faults = faults;
         this.meanLatencyNanos = world.dice().millis(0.5, 15).toNanos();
+    }
+
+    public void setMeanLatency(Duration latency) {
+        meanLatencyNanos = latency.toNanos();
     }
 
     /** Throws {@code unavailable} unless a reply comes in time. {@code receiver} starts the work, and must not wait. */

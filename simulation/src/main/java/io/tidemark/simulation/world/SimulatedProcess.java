@@ -40,6 +40,9 @@ public final class SimulatedProcess implements Scheduler {
     private @Nullable Continuation running;
     private Runnable afterEachStep = () -> {};
     private long clockErrorMillis;
+    private @Nullable Long clocksStoppedAt;
+    private long lostNanos;
+    private long wallLagNanos;
     private int pauses;
     private boolean alive = true;
 
@@ -81,6 +84,18 @@ public final class SimulatedProcess implements Scheduler {
         world.after(duration, this::resume);
     }
 
+    /** Its monotonic clock loses that time for good. Its wall clock is set right a little later. Stops must not overlap. */
+    public void stopClocksFor(Duration duration, Duration untilSetRight) {
+        world.note(() -> name + "'s clocks stop for " + duration);
+        clocksStoppedAt = world.nanos();
+        world.after(duration, () -> {
+            clocksStoppedAt = null;
+            lostNanos += duration.toNanos();
+            wallLagNanos = duration.toNanos();
+            world.after(untilSetRight, () -> wallLagNanos = 0);
+        });
+    }
+
     public void setClockError(Duration error) {
         clockErrorMillis = error.toMillis();
     }
@@ -91,12 +106,16 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public long nowMillis() {
-        return EPOCH_MILLIS + world.nanos() / 1_000_000 + clockErrorMillis;
+        return EPOCH_MILLIS + (ticks() - wallLagNanos) / 1_000_000 + clockErrorMillis;
     }
 
     @Override
     public long nanoTime() {
-        return nanoOrigin + world.nanos();
+        return nanoOrigin + ticks() - lostNanos;
+    }
+
+    private long ticks() {
+        return clocksStoppedAt == null ? world.nanos() : clocksStoppedAt;
     }
 
     @Override

@@ -71,8 +71,17 @@ final class Story {
     }
 
     static void tell(long seed, Schema schema, Retention retention, Settings settings, Consumer<Story> script) {
-        Cluster cluster = new Cluster(new World(seed, null), schema, retention, settings);
-        cluster.run(2, 2, 1, client -> {
+        tell(new Cluster(new World(seed, null), schema, retention, settings), 2, script);
+    }
+
+    static void tellOfQuickNodes(long seed, int servers, Consumer<Story> script) {
+        Cluster cluster = new Cluster(new World(seed, null), TAGGED, Retention.DEFAULT, NO_BACKGROUND_UPKEEP);
+        cluster.makeNodesQuick();
+        tell(cluster, servers, script);
+    }
+
+    private static void tell(Cluster cluster, int servers, Consumer<Story> script) {
+        cluster.run(servers, 2, 1, client -> {
             script.accept(new Story(cluster, client));
             if (cluster.oracle()
                     .state()

@@ -270,7 +270,7 @@ public final class Sequencer implements AutoCloseable {
         }
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
         head = next;
-        timeline.publish(head);
+        timeline.publish(head, bytes);
         return true;
     }
 

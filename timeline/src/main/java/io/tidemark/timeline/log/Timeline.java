@@ -44,7 +44,19 @@ public final class Timeline {
         void sighted(Supplier<List<Change>> unconfirmed);
     }
 
+    /** Lets other servers learn of a slot before this one shows it to anyone. */
+    public interface Herald {
+        /** Begins to tell of a slot that is in the store. Running the result waits until that is done. */
+        default Runnable announce(long slot) {
+            return () -> {};
+        }
+
+        /** This server's sequencer is about to acknowledge the batch. Never waits. */
+        default void published(Head head, byte[] batch) {}
+    }
+
     private final TableLog log;
+    private final Herald herald;
     private final Lookout lookout;
     private final Scheduler scheduler;
     private final LossCheck losses;
@@ -67,6 +79,11 @@ public final class Timeline {
     }
 
     public Timeline(TableLog log, Scheduler scheduler, Lookout lookout) {
+        this(log, scheduler, lookout, new Herald() {});
+    }
+
+    public Timeline(TableLog log, Scheduler scheduler, Lookout lookout, Herald herald) {
+        this.herald = herald;
         this.log = log;
         this.lookout = lookout;
         this.scheduler = scheduler;
@@ -129,9 +146,22 @@ public final class Timeline {
         return scheduler.await(confirmation);
     }
 
-    /** Catches up with an instant that a sequencer has published. From now on, a log that ends before it is damaged. */
-    public void reach(long instant) {
+    /** A sequencer has published the instant. From now on, a log that ends before it is damaged. */
+    public void promise(long instant) {
         promisedInstant.accumulateAndGet(instant, Math::max);
+    }
+
+    /** Applies the slots after a head as their sequencer has handed them on, which it does only once they are durable. */
+    public void extend(Head from, List<byte[]> published) {
+        for (int i = 0; i < Math.min(published.size(), MOST_SIGHTINGS); i++) {
+            sight(from.slot() + 1 + i, published.get(i));
+        }
+        advance(replay(from, published));
+    }
+
+    /** As {@link #promise}, and catches up with it. */
+    public void reach(long instant) {
+        promise(instant);
         if (head.state().instant() < instant) {
             fresh();
         }
@@ -185,7 +215,21 @@ public final class Timeline {
         return publish(durable);
     }
 
-    Head publish(Head durable) {
+    /** For this server's sequencer. Other servers ask only the sequencer that they know, so a change of it is announced. */
+    void publish(Head durable, byte[] batch) {
+        if (durable.state().leader().epoch() != head.state().leader().epoch()) {
+            announce(durable.slot()).run();
+        }
+        herald.published(durable, batch);
+        publish(durable);
+    }
+
+    /** What a reader finds in the store may not be published yet, and no later read may go back on it. */
+    private Runnable announce(long slot) {
+        return slot > head.slot() ? herald.announce(slot) : () -> {};
+    }
+
+    private Head publish(Head durable) {
         synchronized (this) {
             if (durable.slot() <= head.slot()) {
                 return head;
@@ -273,7 +317,9 @@ public final class Timeline {
                 && batches.stream().mapToLong(batch -> batch.length).sum() <= MOST_BYTES_TO_REPLAY_TWICE;
         if (light) {
             Runnable awaitWitness = losses.askAboutAbsent(from.slot() + batches.size() + 1);
+            Runnable awaitAnnounced = announce(from.slot() + batches.size());
             if (log.trusts(from.slot() + 1)) {
+                awaitAnnounced.run();
                 Head end = advance(replay(from, batches));
                 awaitWitness.run();
                 return end;
@@ -297,6 +343,7 @@ public final class Timeline {
         while (true) {
             List<byte[]> batches = readAfter(reached.slot());
             Runnable awaitWitness = losses.askAboutAbsent(reached.slot() + batches.size() + 1);
+            Runnable awaitAnnounced = announce(reached.slot() + batches.size());
             if (!log.trusts(reached.slot() + 1)) {
                 reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
                 continue;
@@ -304,6 +351,7 @@ public final class Timeline {
             reached = replay(reached, batches);
             if (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
                 awaitWitness.run();
+                awaitAnnounced.run();
                 return reached;
             }
         }
@@ -330,14 +378,19 @@ public final class Timeline {
                 if (batch.isEmpty()) {
                     return batches;
                 }
-                long found = slot + 1 + batches.size();
-                if (batches.size() < MOST_SIGHTINGS && sighted.getAndAccumulate(found, Math::max) < found) {
-                    lookout.sighted(() -> log.changes(found, batch.get()));
+                if (batches.size() < MOST_SIGHTINGS) {
+                    sight(slot + 1 + batches.size(), batch.get());
                 }
                 batches.add(batch.get());
             }
         }
         return batches;
+    }
+
+    private void sight(long slot, byte[] batch) {
+        if (sighted.getAndAccumulate(slot, Math::max) < slot) {
+            lookout.sighted(() -> log.changes(slot, batch));
+        }
     }
 
     private Optional<Head> checkpointAfter(Head reached) {

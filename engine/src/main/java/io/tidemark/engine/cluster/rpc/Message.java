@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
+    @JsonSubTypes.Type(Message.RollCall.class),
+    @JsonSubTypes.Type(Message.Announce.class),
+    @JsonSubTypes.Type(Message.Seal.class),
     @JsonSubTypes.Type(Message.Poll.class),
     @JsonSubTypes.Type(Message.Report.class)
 })
@@ -42,6 +45,45 @@ public sealed interface Message {
     record AskHashes(List<KeysRef> keySets) implements Message {}
 
     record Hashes(List<byte[]> sections) {}
+
+    /** Workers answer these too. The reply is a {@link Roll}. */
+    sealed interface ToPanelist extends Message {}
+
+    /**
+     * Asks what the receiver knows of these logs.
+     *
+     * @param seated reads depend on the receiver's seat in the panel of this generation
+     */
+    @Since(4)
+    record RollCall(long generation, boolean seated, List<Asked> tables) implements ToPanelist {}
+
+    /** @param slot the last that the caller has */
+    @Since(4)
+    record Asked(String tableId, long slot) {}
+
+    /** Says that a log has come this far. */
+    @Since(4)
+    record Announce(String tableId, long slot) implements ToPanelist {}
+
+    /** Ends the panel of this generation. */
+    @Since(4)
+    record Seal(long generation) implements ToPanelist {}
+
+    /**
+     * @param life names the process that answers
+     * @param leased it has lately found the panel to be the store's latest
+     */
+    @Since(4)
+    record Roll(String life, boolean sealed, boolean leased, List<End> ends) {}
+
+    /**
+     * @param announced the highest slot that it was told of
+     * @param epoch of its last term as the table's sequencer, or zero
+     * @param published that term's last slot
+     * @param batches those after the caller's slot, as far as it has them
+     */
+    @Since(4)
+    record End(long announced, long epoch, long published, List<byte[]> batches) {}
 
     /**
      * A worker's heartbeat and request for tasks. The reply is {@link Assignments}.

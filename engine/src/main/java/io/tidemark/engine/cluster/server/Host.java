@@ -4,6 +4,7 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.panel.PanelService;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.format.tail.KeptHashes;
@@ -29,7 +30,8 @@ record Host(
         Placement placement,
         LiveNameSync liveNames,
         FileRoom fileRoom,
-        LogMemory memory) {
+        LogMemory memory,
+        PanelService panel) {
     WakeSchedule wakeSchedule() {
         return new WakeSchedule(node.store());
     }

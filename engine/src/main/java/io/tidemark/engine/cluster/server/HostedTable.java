@@ -6,6 +6,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
+import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
@@ -50,6 +51,7 @@ final class HostedTable implements TableSource {
     private final Host host;
     private final Scheduler scheduler;
     private final String id;
+    private final LogEnd end;
     private final Timeline timeline;
     private final TakeoverPolicy takeovers;
     private final HostedTables tables;
@@ -70,11 +72,17 @@ final class HostedTable implements TableSource {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.id = id;
-        this.timeline = new Timeline(host.logOf(id), scheduler, changes -> reader().expect(changes));
-        this.takeovers = new TakeoverPolicy(host, timeline);
+        this.end = new LogEnd(
+                host.panel(),
+                id,
+                host.logOf(id),
+                changes -> reader().expect(changes),
+                () -> takeovers().sequencerIsSilent());
+        this.timeline = end.timeline();
+        this.takeovers = new TakeoverPolicy(host, end);
         this.usage = new Usage(scheduler);
         this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
-        this.watch = new TableWatch(host, tables, timeline, takeovers, wakeRequest);
+        this.watch = new TableWatch(host, tables, end, takeovers, wakeRequest);
         this.closing = new Closing(host, this);
         this.source = new SourceView(host, this);
         this.failedReads = new FailedReads(host, this);
@@ -136,6 +144,10 @@ final class HostedTable implements TableSource {
         return closing;
     }
 
+    LogEnd end() {
+        return end;
+    }
+
     Timeline timeline() {
         return timeline;
     }
@@ -169,12 +181,17 @@ final class HostedTable implements TableSource {
 
     @Override
     public TableState fresh() {
-        return unlessDropped(timeline.fresh().state());
+        return unlessDropped(end.latest().state());
     }
 
     @Override
     public TableState fresh(Runnable meanwhile) {
-        return unlessDropped(timeline.fresh(meanwhile).state());
+        return unlessDropped(end.latest(meanwhile).state());
+    }
+
+    @Override
+    public TableState including(long instant) {
+        return unlessDropped(end.including(instant).state());
     }
 
     private static TableState unlessDropped(TableState state) {

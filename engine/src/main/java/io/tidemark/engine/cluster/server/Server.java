@@ -7,6 +7,8 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.cluster.panel.Neighbours;
+import io.tidemark.engine.cluster.panel.PanelService;
 import io.tidemark.engine.cluster.rpc.Machines;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -71,6 +73,8 @@ public final class Server implements AutoCloseable {
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
         this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::heldTables);
+        TaskBoard board = new TaskBoard(node.scheduler(), writes);
+        Neighbours neighbours = new Neighbours(membership::liveServers, board::workerUrls, membership::agreedLevel);
         this.host = new Host(
                 node,
                 url,
@@ -78,13 +82,14 @@ public final class Server implements AutoCloseable {
                 new KeptHashes(),
                 new KeptEntries(),
                 writes,
-                new TaskBoard(node.scheduler(), writes),
+                board,
                 new Lifetime(node.scheduler()),
                 new Candidacy(),
                 new Placement(url, membership),
                 new LiveNameSync(node),
                 fileRoom,
-                memory);
+                memory,
+                new PanelService(node, url, neighbours));
         this.tables = new HostedTables(host);
         this.stepDown = new StepDownPolicy(host, tables);
         this.queues = new StoreQueues(node.scheduler(), node.store(), host.board());
@@ -100,6 +105,7 @@ public final class Server implements AutoCloseable {
     public void start() {
         directory.add(host.url());
         host.candidacy().begin();
+        host.panel().start();
         // The leaving of an earlier server at this address may land after this one has joined.
         host.lifetime().repeat("Staying in the directory", DISCOVERY_INTERVAL, () -> {
             if (!directory.urls().contains(host.url()) && host.lifetime().alive()) {
@@ -374,6 +380,7 @@ public final class Server implements AutoCloseable {
             case Message.Forward forward ->
                 tables.alreadyHosted(forward.tableId())
                         .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
+            case Message.ToPanelist question -> host.panel().answer(question);
             case Message.TryStores question -> stepDown.canUse(question.stores());
             case Message.Ping ping ->
                 tables.alreadyHosted(ping.tableId()).takeovers().vouch();
@@ -414,6 +421,7 @@ public final class Server implements AutoCloseable {
     public void close() {
         host.lifetime().end();
         tables.all().forEach(table -> table.takeovers().resign());
+        host.panel().close();
         host.lifetime().attempt("Leaving the directory", () -> directory.remove(host.url()));
     }
 
@@ -426,7 +434,7 @@ public final class Server implements AutoCloseable {
         return Stream.generate(() -> tables.find(name))
                 .limit(2)
                 .takeWhile(Optional::isPresent)
-                .map(table -> table.orElseThrow().timeline().fresh().state())
+                .map(table -> table.orElseThrow().end().latest().state())
                 .filter(state -> !state.header().dropped())
                 .findFirst();
     }

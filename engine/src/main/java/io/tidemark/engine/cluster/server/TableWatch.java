@@ -2,6 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cleanup.KeptTimes;
+import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Timeline;
@@ -21,6 +22,7 @@ final class TableWatch {
 
     private final Host host;
     private final Scheduler scheduler;
+    private final LogEnd end;
     private final Timeline timeline;
     private final TakeoverPolicy takeovers;
     private final WakeRequest wakeRequest;
@@ -33,11 +35,12 @@ final class TableWatch {
     private volatile boolean visited;
     private volatile boolean nameChecked;
 
-    TableWatch(Host host, HostedTables tables, Timeline timeline, TakeoverPolicy takeovers, WakeRequest wakeRequest) {
+    TableWatch(Host host, HostedTables tables, LogEnd end, TakeoverPolicy takeovers, WakeRequest wakeRequest) {
         this.host = host;
         this.scheduler = host.node().scheduler();
         this.tables = tables;
-        this.timeline = timeline;
+        this.end = end;
+        this.timeline = end.timeline();
         this.takeovers = takeovers;
         this.wakeRequest = wakeRequest;
         this.confirmedNanos = scheduler.nanoTime();
@@ -81,7 +84,7 @@ final class TableWatch {
         if (!known.leader().asleep() || now - confirmedNanos < TakeoverPolicy.PING_INTERVAL.toNanos()) {
             return known;
         }
-        TableState fresh = timeline.fresh().state();
+        TableState fresh = end.latest().state();
         confirmedNanos = now;
         return fresh;
     }

@@ -5,6 +5,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
+import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
@@ -54,6 +55,7 @@ final class TakeoverPolicy {
     private record Unanswered(long epoch, long sinceNanos) {}
 
     private final Host host;
+    private final LogEnd logEnd;
     private final Timeline timeline;
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
@@ -68,9 +70,10 @@ final class TakeoverPolicy {
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
     private int unansweredTakeovers;
 
-    TakeoverPolicy(Host host, Timeline timeline) {
+    TakeoverPolicy(Host host, LogEnd logEnd) {
         this.host = host;
-        this.timeline = timeline;
+        this.logEnd = logEnd;
+        this.timeline = logEnd.timeline();
     }
 
     Optional<Leadership> leadership() {
@@ -195,7 +198,7 @@ final class TakeoverPolicy {
         vouchedNanos = heardNanos;
         misses = 0;
         unansweredTakeovers = 0;
-        timeline.reach(scheduler.await(reply));
+        logEnd.reach(scheduler.await(reply));
         return true;
     }
 

@@ -1,0 +1,70 @@
+package io.tidemark.engine.cluster.panel;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.rpc.Message;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sees to it that no reader can miss a slot which its sequencer would not tell of: a fence, or one that is not yet published. */
+final class Announcer {
+    private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
+    /** A clock that jumps ahead cuts one step short, and one is to spare. */
+    private static final int STEPS_PER_LEASE = 5;
+
+    private final PanelRecords records;
+    private final PanelCalls calls;
+    private final Scheduler scheduler;
+    private long awaitedGeneration;
+    private CompletableFuture<Boolean> forerunnerEnded = new CompletableFuture<>();
+
+    Announcer(PanelRecords records, PanelCalls calls, Scheduler scheduler) {
+        this.records = records;
+        this.calls = calls;
+        this.scheduler = scheduler;
+    }
+
+    /** The slot must be stored by now. Readers then find it there when they begin with a later panel. */
+    void announce(String tableId, long slot) {
+        Panel panel = records.latest();
+        while (!panel.seats().isEmpty() && !calls.tellOne(panel.seats(), new Message.Announce(tableId, slot))) {
+            panel = dissolve(panel);
+        }
+        awaitForerunner(panel);
+    }
+
+    /** Returns the latest panel. */
+    Panel dissolve(Panel silent) {
+        LOG.info("No node of the panel answers, so reads will ask the store");
+        records.propose(silent.dissolved());
+        return records.latest();
+    }
+
+    /** Returns once no earlier panel can answer a read. */
+    void awaitForerunner(Panel panel) {
+        if (panel.unsealed() instanceof List<Panel.Seat> seats) {
+            scheduler.await(endOf(panel.generation() - 1, seats));
+        }
+    }
+
+    private synchronized CompletableFuture<Boolean> endOf(long generation, List<Panel.Seat> seats) {
+        if (generation >= awaitedGeneration) {
+            CompletableFuture<Boolean> ended = new CompletableFuture<>();
+            scheduler.start(() -> {
+                if (calls.tellOne(seats, new Message.Seal(generation))) {
+                    ended.complete(true);
+                }
+            });
+            scheduler.start(() -> {
+                for (int step = 0; step <= STEPS_PER_LEASE; step++) {
+                    scheduler.awaitDone(ended, SeatLease.LENGTH.dividedBy(STEPS_PER_LEASE));
+                }
+                ended.complete(true);
+            });
+            awaitedGeneration = generation + 1;
+            forerunnerEnded = ended;
+        }
+        return forerunnerEnded;
+    }
+}

@@ -1,0 +1,26 @@
+package io.tidemark.engine.cluster.panel;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The few nodes that keep news of logs. Whoever has news tells one of them, and a reader asks them all.
+ *
+ * @param seats none while reads must ask the store
+ * @param unsealed the seats of the panel before, if none could be told of its end. It may answer until its leases run out.
+ */
+record Panel(long generation, List<Seat> seats, @Nullable List<Seat> unsealed) {
+    static final int FEATURE_LEVEL = 4;
+    static final Panel NONE = new Panel(0, List.of(), null);
+
+    /** @param life of one process, since the next at its address has heard nothing */
+    record Seat(String url, String life, boolean server) {}
+
+    Panel next(List<Seat> nextSeats) {
+        return new Panel(generation + 1, nextSeats, null);
+    }
+
+    Panel dissolved() {
+        return new Panel(generation + 1, List.of(), seats);
+    }
+}

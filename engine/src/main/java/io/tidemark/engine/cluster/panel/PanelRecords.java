@@ -1,0 +1,76 @@
+package io.tidemark.engine.cluster.panel;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Envelope;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Smile;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The panels in the store: {@code catalog/@panel/~G}. None is ever deleted, so one miss shows that a panel is the latest. */
+final class PanelRecords {
+    private static final String FOLDER = "catalog/@panel/";
+    private static final Envelope FORM = new Envelope("TMPN", 1);
+    /** Names count down, so the latest is listed first. */
+    private static final long FIRST_NAME = 9_999_999_999_999L;
+
+    private final ObjectStore store;
+    private volatile boolean listed;
+    private volatile Panel known = Panel.NONE;
+
+    PanelRecords(ObjectStore store) {
+        this.store = store;
+    }
+
+    Panel known() {
+        return known;
+    }
+
+    /** One that was the latest at some time during the call. */
+    Panel latest() {
+        if (!listed) {
+            store.list(FOLDER, 1)
+                    .forEach(last -> learn(
+                            read(FIRST_NAME - Long.parseLong(last.location().substring(FOLDER.length())))));
+            listed = true;
+        }
+        Panel panel = known;
+        while (isReplaced(panel.generation())) {
+            panel = learn(read(panel.generation() + 1));
+        }
+        return panel;
+    }
+
+    boolean isReplaced(long generation) {
+        return store.stat(locationOf(generation + 1)).isPresent();
+    }
+
+    /** Does nothing if its generation is taken. */
+    void propose(Panel panel) {
+        store.putIfAbsent(locationOf(panel.generation()), FORM.seal(Smile.write(panel)));
+    }
+
+    /** One that cannot be read counts as dissolved, and its members give it up when they see that. */
+    Panel read(long generation) {
+        String location = locationOf(generation);
+        try {
+            ByteBuffer body = FORM.open(store.get(location), location);
+            byte[] plain = new byte[body.remaining()];
+            body.get(plain);
+            return Smile.read(plain, Panel.class);
+        } catch (DamagedObjectException unreadable) {
+            return new Panel(generation, List.of(), List.of());
+        }
+    }
+
+    private static String locationOf(long generation) {
+        return FOLDER + (FIRST_NAME - generation);
+    }
+
+    private synchronized Panel learn(Panel panel) {
+        if (panel.generation() > known.generation()) {
+            known = panel;
+        }
+        return known;
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules by which reads are fresh with no request to the store. */
+final class PanelMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "fence-announced",
+                    "A new sequencer tells a panelist before it acknowledges anything",
+                    "Tell nobody",
+                    new Edit("Timeline", "announce(durable.slot()).run();", "")),
+            new Mutation(
+                    "reading-announced",
+                    "A server tells a panelist of what it found in the store before it shows that",
+                    "Tell only of fences",
+                    new Edit("Timeline", "announce(from.slot() + batches.size())", "announce(0)"),
+                    new Edit("Timeline", "announce(reached.slot() + batches.size())", "announce(0)")),
+            new Mutation(
+                    "whole-panel",
+                    "A read hears from every panelist",
+                    "Do without those that are silent",
+                    new Edit("LogEnd", "whole && heard.size() == replies.size()", "heard.containsKey(sequencer)"),
+                    new Edit("LogEnd", "leased == panel.seats().size()", "leased > 0")),
+            new Mutation(
+                    "sequencer-asked",
+                    "A read hears from the process that wrote the last fence",
+                    "Believe any process at its address",
+                    new Edit("LogEnd", "sequencer.end().epoch() != leader.epoch()", "false")),
+            new Mutation(
+                    "new-panel-reads-store",
+                    "A table is read from the store once under each new panel",
+                    "Believe a new panel at once",
+                    new Edit("LogEnd", "readSinceGeneration.get() == panel.generation()", "timeline.loaded()")),
+            new Mutation(
+                    "panel-sealed",
+                    "A panelist is told of its panel's end before the next begins",
+                    "Leave that to the leases",
+                    new Edit("Panelist", "seal(seal.generation())", "seal(0)")),
+            new Mutation(
+                    "seat-leased",
+                    "A panelist that has not lately seen the store vouches for nothing",
+                    "Let no lease run out",
+                    new Edit("SeatLease", "scheduler.since(last.nanos).compareTo(LENGTH) < 0", "true"),
+                    new Edit("SeatLease", "Math.abs(scheduler.nowMillis() - last.millis) < LENGTH.toMillis()", "true")),
+            new Mutation(
+                    "lease-awaited",
+                    "A server that can reach no panelist waits for their leases",
+                    "Go on at once",
+                    new Edit("Announcer", "step <= STEPS_PER_LEASE", "step < 0")));
+
+    private PanelMutations() {}
+}

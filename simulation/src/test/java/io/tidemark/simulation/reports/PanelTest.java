@@ -1,0 +1,207 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads learn the log's end from other nodes. */
+class PanelTest {
+    private static final Duration FAULT = Duration.ofSeconds(15);
+    private static final Duration FOR_GOOD = Duration.ofHours(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5})
+    void aCachedLookupMakesNoRequestToTheStore(int servers) {
+        tell(servers, story -> {
+            List<Call> requests = new ArrayList<>();
+            // Nodes find each other and keep their seats at a pace of their own.
+            watchStore(story, call -> !call.subject().matches("(nodes/|catalog/@(agenda|panel)/).*"), requests);
+            for (Machine server : story.cluster.servers()) {
+                IntStream.range(0, 20)
+                        .forEach(_ -> assertThat(tagsOn(story, server, ReadOptions.LATEST))
+                                .containsExactly("old"));
+            }
+            assertThat(requests).isEmpty();
+        });
+    }
+
+    @Test
+    void aFollowerGetsNewSlotsFromTheSequencer() {
+        tell(2, story -> {
+            Machine follower = followerIn(story);
+            List<Call> requests = new ArrayList<>();
+            watchStore(
+                    story,
+                    call -> call.from().equals(follower.name())
+                            && call.subject().matches("(log|witness)/.*"),
+                    requests);
+            story.client.through(story.cluster.sequencer());
+            story.write(row(1, "new"));
+            assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("new");
+            assertThat(requests).isEmpty();
+        });
+    }
+
+    @Test
+    void aSequencerThatIsCutOffShowsNothingOldThoughEveryClockOfItsOwnStands() {
+        tell(3, story -> {
+            Machine old = story.cluster.sequencer();
+            Machine next = followerIn(story);
+            old.process().stopClocksFor(FOR_GOOD, FOR_GOOD);
+            story.cluster.machines().forEach(other -> cut(story, old.name(), other.name()));
+            writeThrough(story, next);
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void serversThatWereAllSuspendedSeeWhatANewcomerCommittedBeforeItDied(boolean alone) {
+        tell(alone ? 1 : 2, story -> {
+            Machine old = story.cluster.sequencer();
+            old.process().stopClocksFor(FAULT, FOR_GOOD);
+            story.cluster.servers().forEach(server -> server.process().pauseFor(FAULT));
+            Machine newcomer = story.cluster.addServer();
+            story.cluster.servers().forEach(server -> cut(story, server.name(), newcomer.name()));
+            writeThrough(story, newcomer);
+            newcomer.crash();
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void aRestartedPanelistDoesNotVouchForWhatItHasForgotten() {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            old.process().stopClocksFor(FAULT, FOR_GOOD);
+            old.process().pauseFor(FAULT);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.writes() && call.subject().contains("@panel"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            FOR_GOOD);
+            Machine newcomer = story.cluster.addServer();
+            cut(story, old.name(), newcomer.name());
+            writeThrough(story, newcomer);
+            story.cluster.machines().stream()
+                    .filter(node -> node.name().startsWith("worker"))
+                    .forEach(worker -> {
+                        worker.crash();
+                        worker.restart();
+                    });
+            IntStream.range(0, 20)
+                    .forEach(_ ->
+                            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new"));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void onlyReadsOfAKnownInstantGoOnWhileTheStoreIsAway(int servers) {
+        tell(servers, story -> {
+            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
+            story.cluster.machines().forEach(node -> cut(story, node.name(), Call.STORE));
+            story.client.process().sleep(FAULT);
+            for (Machine server : story.cluster.servers()) {
+                assertThat(tagsOn(story, server, known)).containsExactly("old");
+                assertThat(Client.succeeds(() -> tagsOn(story, server, ReadOptions.LATEST)))
+                        .isFalse();
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aServerWithNoStoreShowsNoKnownInstantOfADroppedTable(boolean hasPeers) {
+        tell(3, story -> {
+            Machine blind = followerIn(story);
+            TableState table = story.client.table();
+            cut(story, blind.name(), Call.STORE);
+            if (!hasPeers) {
+                story.cluster.machines().forEach(other -> cut(story, blind.name(), other.name()));
+            }
+            story.client.through(story.cluster.sequencer()).execute(new DropTable());
+            assertThatThrownBy(() -> tagsOn(story, blind, ReadOptions.LATEST.withAt(table.instant())))
+                    .isInstanceOf(TidemarkException.class);
+            story.await(
+                    "the files to go",
+                    () -> table.retainedFiles()
+                            .noneMatch(
+                                    file -> story.cluster.stores(file.source().location())));
+        });
+    }
+
+    /** Each server has looked the row up under the final panel. */
+    private static void tell(int servers, Consumer<Story> script) {
+        for (int seed = 1; seed <= 3; seed++) {
+            Story.tellOfQuickNodes(seed, servers, story -> {
+                story.write(row(1, "old"));
+                story.client.execute(new CreateIndex(
+                        new IndexPlanned("plan", "id", List.of("id"), Layout.SORTED, 0, List.of("tag"))));
+                story.awaitIndexes();
+                for (int round = 0; round < 6; round++) {
+                    story.client.process().sleep(Duration.ofSeconds(10));
+                    story.cluster.servers().forEach(server -> tagsOn(story, server, ReadOptions.LATEST));
+                }
+                script.accept(story);
+            });
+        }
+    }
+
+    private static void writeThrough(Story story, Machine server) {
+        story.await("a takeover", () -> story.state().leader().lastTakeover() != null);
+        story.client.through(server);
+        story.write(row(1, "new"));
+    }
+
+    private static List<Object> tagsOn(Story story, Machine server, ReadOptions options) {
+        story.client.through(server);
+        return story.read("id", Condition.equalTo(1), options).rows().stream()
+                .map(List::getLast)
+                .toList();
+    }
+
+    private static Machine followerIn(Story story) {
+        return story.cluster.servers().stream()
+                .filter(server -> !server.equals(story.cluster.sequencer()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void cut(Story story, String one, String other) {
+        story.cluster.faults().cut(one, other, FOR_GOOD);
+        story.cluster.faults().cut(other, one, FOR_GOOD);
+    }
+
+    private static void watchStore(Story story, Predicate<Call> counted, List<Call> into) {
+        story.cluster
+                .faults()
+                .refuse(
+                        call -> counted.test(call) && !into.add(call),
+                        _ -> ErrorCode.INTERNAL.error("Never"),
+                        FOR_GOOD);
+    }
+}
