@@ -32,6 +32,12 @@ final class LookupOptions {
     }
 
     LookupLoad load() {
-        return new LookupLoad(keysPerSecond, postcodesPerSecond, uniformKeys, covering, postcodeRows);
+        return new LookupLoad(
+                keysPerSecond,
+                postcodesPerSecond,
+                uniformKeys ? LookupLoad.Draw.UNIFORM : LookupLoad.Draw.MIXED,
+                1,
+                covering,
+                postcodeRows);
     }
 }

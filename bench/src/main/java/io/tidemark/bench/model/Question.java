@@ -6,6 +6,7 @@ import io.tidemark.bench.workload.Workload;
 import io.tidemark.client.Match;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
@@ -21,8 +22,12 @@ public sealed interface Question {
     record Key(long key) implements Question {
         @Override
         public Match condition(Workload workload) {
+            return Match.equalTo(value(workload));
+        }
+
+        private Object value(Workload workload) {
             Object[] values = workload.rows().keyValues(key);
-            return Match.equalTo(values.length == 1 ? values[0] : List.of(values));
+            return values.length == 1 ? values[0] : List.of(values);
         }
 
         @Override
@@ -35,6 +40,26 @@ public sealed interface Question {
             for (long like : model.workload().rows().keysLike(key)) {
                 model.liveSerial(like).ifPresent(visitor);
             }
+        }
+    }
+
+    /** Distinct keys in one request. */
+    record Keys(Set<Long> keys) implements Question {
+        @Override
+        public Match condition(Workload workload) {
+            return Match.in(
+                    keys.stream().map(key -> new Key(key).value(workload)).toList());
+        }
+
+        @Override
+        public boolean matches(Workload workload, long serial) {
+            return Arrays.stream(workload.rows().keysLike(workload.keyOf(serial)))
+                    .anyMatch(keys::contains);
+        }
+
+        @Override
+        public void forEachLive(TableModel model, LongConsumer visitor) {
+            keys.forEach(key -> new Key(key).forEachLive(model, visitor));
         }
     }
 

@@ -13,24 +13,42 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Open-loop lookups on the ready indexes.
  *
- * @param uniformKeys only keys of the first rows, each as likely as any other
  * @param covering through covering indexes
  * @param postcodeRows only postcodes with about this many rows, or 0 for all
  */
 public record LookupLoad(
-        double keysPerSecond, double postcodesPerSecond, boolean uniformKeys, boolean covering, int postcodeRows) {
-    public LookupLoad(double keysPerSecond, double postcodesPerSecond, boolean uniformKeys) {
-        this(keysPerSecond, postcodesPerSecond, uniformKeys, false, 0);
+        double keysPerSecond,
+        double postcodesPerSecond,
+        Draw draw,
+        int keysPerLookup,
+        boolean covering,
+        int postcodeRows) {
+    /** Which keys are asked for. */
+    public enum Draw {
+        MIXED,
+        /** Those of the first rows, each as likely as any other. */
+        UNIFORM,
+        /** Those that writers keep replacing. */
+        HOT
     }
 
-    LookupLoad at(double keys, double postcodes, boolean uniform) {
-        return new LookupLoad(keys, postcodes, uniform, covering, postcodeRows);
+    public LookupLoad(double keysPerSecond, double postcodesPerSecond, boolean uniformKeys) {
+        this(keysPerSecond, postcodesPerSecond, uniformKeys ? Draw.UNIFORM : Draw.MIXED, 1, false, 0);
+    }
+
+    LookupLoad at(double keys, double postcodes, Draw drawn) {
+        return new LookupLoad(keys, postcodes, drawn, keysPerLookup, covering, postcodeRows);
+    }
+
+    LookupLoad inBatches(double keys, int size) {
+        return new LookupLoad(keys, 0, draw, size, covering, postcodeRows);
     }
 
     /** @param p99BySecond shows how long a fault was felt */
@@ -45,8 +63,7 @@ public record LookupLoad(
     /** Starts gently, because the full rate would swamp servers whose code is not compiled yet. */
     void warmUp(Trial trial, Duration duration) {
         for (int slowdown : duration.isPositive() ? List.of(8, 2, 1) : List.<Integer>of()) {
-            at(keysPerSecond / slowdown, postcodesPerSecond, uniformKeys)
-                    .run(trial, () -> trial.idle(duration.dividedBy(3)));
+            at(keysPerSecond / slowdown, postcodesPerSecond, draw).run(trial, () -> trial.idle(duration.dividedBy(3)));
         }
     }
 
@@ -88,9 +105,21 @@ public record LookupLoad(
 
     private Question draw(QuestionMix mix, IndexKind kind) {
         if (kind == keyIndex()) {
-            return uniformKeys ? mix.uniformKey() : mix.next(kind);
+            return keysPerLookup == 1
+                    ? key(mix)
+                    : new Question.Keys(Stream.generate(() -> ((Question.Key) key(mix)).key())
+                            .limit(keysPerLookup)
+                            .collect(Collectors.toUnmodifiableSet()));
         }
         return postcodeRows > 0 ? mix.postcodeWith(postcodeRows) : mix.next(kind);
+    }
+
+    private Question key(QuestionMix mix) {
+        return switch (draw) {
+            case MIXED -> mix.next(keyIndex());
+            case UNIFORM -> mix.uniformKey();
+            case HOT -> mix.hotKey();
+        };
     }
 
     private IndexKind keyIndex() {
@@ -98,7 +127,7 @@ public record LookupLoad(
     }
 
     private double rate(IndexKind kind) {
-        return kind == keyIndex() ? keysPerSecond : postcodesPerSecond;
+        return kind == keyIndex() ? keysPerSecond / keysPerLookup : postcodesPerSecond;
     }
 
     private static List<Double> bySecond(Samples samples, Window window) {

@@ -16,6 +16,12 @@ public enum LookupWindow {
     POSTCODES,
     /** Keys of the first rows, each as likely as any other. */
     UNIFORM,
+    /** Keys that writers keep replacing. */
+    HOT,
+    /** Keys at six times the rate, a thousand in each request. */
+    BATCHES,
+    /** Hot keys at fifty times the rate, or as many as 2,000 callers can ask for. */
+    OVERLOAD,
     /** Keys, and a third of the way in the sequencer is frozen until the end. */
     FREEZE,
     /** Keys, and a third of the way in the sequencer is killed. It is started again afterwards. */
@@ -24,6 +30,9 @@ public enum LookupWindow {
     COLD;
 
     private static final int COLD_SLOWDOWN = 50;
+    private static final int BATCH_SPEEDUP = 6;
+    private static final int BATCH_KEYS = 1000;
+    private static final int OVERLOAD_FACTOR = 50;
 
     /** @param usage includes ingest and upkeep */
     record Figures(LookupWindow window, Usage usage, CommitLatency commitMs, List<LookupLoad.Result> lookups) {}
@@ -56,8 +65,10 @@ public enum LookupWindow {
                 results.stream().mapToLong(result -> result.totals().lookups()).sum();
         rig.console()
                 .say(
-                        "Each took %.2f ms of the servers' CPU and %.1f store requests",
-                        usage.serverCoreSeconds() * 1000 / lookups, (double) usage.storeRequests() / lookups);
+                        "%,.0f were answered a second. Each took %.3f ms of the servers' CPU and %.3f store requests",
+                        lookups / window.seconds(),
+                        usage.serverCoreSeconds() * 1000 / lookups,
+                        (double) usage.storeRequests() / lookups);
         if (this == KILL) {
             rig.faults().restart(victim);
         }
@@ -67,10 +78,13 @@ public enum LookupWindow {
     private LookupLoad load(LookupLoad given) {
         return switch (this) {
             case MIXED -> given;
-            case KEYS, FREEZE, KILL -> given.at(given.keysPerSecond(), 0, given.uniformKeys());
-            case POSTCODES -> given.at(0, given.postcodesPerSecond(), false);
-            case UNIFORM -> given.at(given.keysPerSecond(), 0, true);
-            case COLD -> given.at(given.keysPerSecond() / COLD_SLOWDOWN, 0, given.uniformKeys());
+            case KEYS, FREEZE, KILL -> given.at(given.keysPerSecond(), 0, given.draw());
+            case POSTCODES -> given.at(0, given.postcodesPerSecond(), given.draw());
+            case UNIFORM -> given.at(given.keysPerSecond(), 0, LookupLoad.Draw.UNIFORM);
+            case HOT -> given.at(given.keysPerSecond(), 0, LookupLoad.Draw.HOT);
+            case BATCHES -> given.inBatches(BATCH_SPEEDUP * given.keysPerSecond(), BATCH_KEYS);
+            case OVERLOAD -> given.at(OVERLOAD_FACTOR * given.keysPerSecond(), 0, LookupLoad.Draw.HOT);
+            case COLD -> given.at(given.keysPerSecond() / COLD_SLOWDOWN, 0, given.draw());
         };
     }
 }

@@ -91,7 +91,7 @@ public final class Lookups {
     /** Returns the number of files that were read without the index. */
     public long ask(Question question, OptionalLong at, long dueNanos) {
         Read read = at.isPresent() ? instants.at(at.getAsLong()) : Read.latest();
-        boolean point = question instanceof Question.Key;
+        boolean point = question instanceof Question.Key || question instanceof Question.Keys;
         List<String> columns = point && !covering ? columnNames : FEW_COLUMNS;
         if (!point || covering) {
             read = read.columns(columns.toArray(String[]::new)).limit(limit);

@@ -40,7 +40,7 @@ public final class QuestionMix {
                             .orElseGet(this::uniformKey);
                 }
                 if (share < 0.6) {
-                    yield new Question.Key(workload.hotKey(draw()));
+                    yield hotKey();
                 }
                 yield share < 0.9
                         ? uniformKey()
@@ -60,6 +60,11 @@ public final class QuestionMix {
     public Question postcodeWith(int rows) {
         int rank = Postcodes.rankWithShare((double) rows / workload.shape().rows());
         return new Question.Postcode(Postcodes.ofRank(rank - (int) Mix.below(draw(), Math.min(100, rank / 10 + 1))));
+    }
+
+    /** Writers keep replacing these. */
+    public Question hotKey() {
+        return new Question.Key(workload.hotKey(draw()));
     }
 
     public Question uniformKey() {
