@@ -45,6 +45,10 @@ public record Call(
         return new Call(method, path, bodyType, body, MediaType.JSON.contentType(), false, null, null);
     }
 
+    boolean isLookup() {
+        return method.equals("POST") && path.endsWith("/lookup");
+    }
+
     public Call asLengthy() {
         return new Call(method, path, bodyType, body, accept, true, seen, tag);
     }

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * wait. The JDK's client passes every call through a single thread, which limits a process to a few thousand a second.
  */
 final class Connections {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
+    private static final Duration FIRST_CHECK = Duration.ofMillis(75);
     private static final ConnectionConfig CONFIG = ConnectionConfig.custom()
             .setConnectTimeout(Timeout.ofSeconds(5))
             .setSocketTimeout(Timeout.DISABLED)
@@ -53,7 +54,7 @@ final class Connections {
         this.client = HttpClients.createMinimal(kept);
         long millis = CHECK_INTERVAL.toMillis();
         var unused = watcher.scheduleWithFixedDelay(
-                () -> waiting.forEach(reply -> reply.checkIfWaitingFor(CHECK_INTERVAL)),
+                () -> waiting.forEach(reply -> reply.checkIfWaitingFor(FIRST_CHECK)),
                 millis,
                 millis,
                 TimeUnit.MILLISECONDS);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.jspecify.annotations.Nullable;
 
 /** One server, and whether it shows signs of life. All callers share one probe. */
 final class Endpoint {
@@ -20,6 +21,7 @@ final class Endpoint {
     private volatile long probedNanos = System.nanoTime() - PROBE_GAP_NANOS;
     private volatile long aliveNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
     private volatile boolean silent;
+    private volatile @Nullable Long unansweredNanos;
 
     Endpoint(Connections http, URI url) {
         if (url.getHost() == null || !List.of("http", "https").contains(url.getScheme())) {
@@ -43,6 +45,12 @@ final class Endpoint {
         return aliveNanos - nanos >= 0;
     }
 
+    /** Whether a probe has waited this long, while the other server has answered one. */
+    boolean lagsBehind(Endpoint other, long nanos) {
+        Long since = unansweredNanos;
+        return since != null && System.nanoTime() - since >= nanos && !other.silent && other.aliveSince(since);
+    }
+
     void markSilent() {
         silent = true;
     }
@@ -57,6 +65,7 @@ final class Endpoint {
 
     private void ask() {
         boolean answered = false;
+        unansweredNanos = System.nanoTime();
         try (Reply reply = new Reply(http, new HttpGet(resolve("/health")), Reply.within(PROBE_TIMEOUT))) {
             reply.send();
             reply.transferTo(OutputStream.nullOutputStream());
@@ -66,6 +75,7 @@ final class Endpoint {
             // Recorded below.
         } finally {
             probedNanos = System.nanoTime();
+            unansweredNanos = null;
             silent = !answered;
             probing.set(false);
         }

@@ -39,6 +39,8 @@ public final class Servers {
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
     private static final Duration LAST_BACKOFF = Duration.ofMillis(250);
     private static final Duration STREAM_SILENCE = Duration.ofSeconds(10);
+    private static final Duration LEAST_PROBE_WAIT = Duration.ofMillis(100);
+    private static final int WORK_PER_WAIT = 4;
     private static final int OK = 200;
     static final int MAX_ERROR_BYTES = 1 << 16;
 
@@ -136,6 +138,10 @@ public final class Servers {
         Reply reply = new Reply(http, request, since -> {});
         reply.watchWith(since -> {
             checkWaiting(server, call, start, since);
+            // Only once, so that servers which are all busy do not pass a lookup round for ever.
+            if (call.isLookup() && !inDoubt.get()) {
+                checkPrompt(server, start);
+            }
             ticket.check(reply.progressNanos(), patience);
         });
         if (call.body().length > 0) {
@@ -150,6 +156,10 @@ public final class Servers {
             T result = reader.read(reply);
             reply.watchWith(since -> {
                 checkSilence(server, since, STREAM_SILENCE);
+                // Another server must send everything again, so a reply that has run for long is given more time.
+                if (System.nanoTime() - since >= (since - start) / WORK_PER_WAIT) {
+                    leaveIfOnlyOthersAnswer(server, since);
+                }
                 ticket.check(since, patience);
             });
             return result;
@@ -184,6 +194,21 @@ public final class Servers {
             throw new IOException("it took more than " + patience.toSeconds() + " s");
         }
         checkSilence(server, sinceNanos, patience);
+        leaveIfOnlyOthersAnswer(server, sinceNanos);
+    }
+
+    /** A lookup that has just begun costs less to repeat than a probe's whole time-out. */
+    private void checkPrompt(Endpoint server, long startNanos) throws IOException {
+        long allowed = Math.max(LEAST_PROBE_WAIT.toNanos(), (System.nanoTime() - startNanos) / WORK_PER_WAIT);
+        for (Endpoint other : endpoints) {
+            other.probe();
+            if (other != server && server.lagsBehind(other, allowed)) {
+                throw new IOException("it has stopped answering");
+            }
+        }
+    }
+
+    private void leaveIfOnlyOthersAnswer(Endpoint server, long sinceNanos) throws IOException {
         if (server.silent()) {
             for (Endpoint other : endpoints) {
                 other.probe();
