@@ -2,7 +2,6 @@ package io.tidemark.engine.cluster.panel;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Message;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -10,9 +9,6 @@ import org.slf4j.LoggerFactory;
 
 /** Sees to it that no reader can miss a slot which its sequencer would not tell of: a fence, or one that is not yet published. */
 final class Announcer {
-    /** Readers go by the panel's last replies for this long. */
-    static final Duration READ_LEASE = Duration.ofMillis(100);
-
     private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
     /** A clock that jumps ahead cuts one step short, and one is to spare. */
     private static final int STEPS_PER_LEASE = 5;
@@ -36,7 +32,6 @@ final class Announcer {
             panel = dissolve(panel);
         }
         awaitForerunner(panel);
-        scheduler.sleep(READ_LEASE);
     }
 
     /** Returns the latest panel. */

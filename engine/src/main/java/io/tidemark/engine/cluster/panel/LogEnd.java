@@ -47,8 +47,6 @@ public final class LogEnd {
     private final AtomicLong readSinceGeneration = new AtomicLong();
 
     private volatile boolean storeIsAway;
-    private @Nullable Long leasedUntilNanos;
-    private Map<String, PanelCalls.Heard> leasedReplies = Map.of();
 
     public LogEnd(
             PanelService service,
@@ -201,14 +199,7 @@ public final class LogEnd {
     private @Nullable Map<String, PanelCalls.Heard> hear(Panel panel, Head from, long startNanos) {
         Message.Asked asked = new Message.Asked(tableId, from.slot());
         Map<String, CompletableFuture<Optional<PanelCalls.Heard>>> replies = new LinkedHashMap<>();
-        boolean reuses = leasedUntilNanos instanceof Long until && scheduler.nanoTime() - until < 0;
-        if (reuses) {
-            leasedReplies.forEach(
-                    (url, reply) -> replies.put(url, CompletableFuture.completedFuture(Optional.of(reply))));
-        }
-        panel.seats().stream()
-                .filter(seat ->
-                        !reuses || seat.url().equals(from.state().leader().url()))
+        panel.seats()
                 .forEach(seat ->
                         replies.put(seat.url(), service.calls.ask(seat.url(), panel.generation(), true, asked)));
         String sequencer = from.state().leader().url();
@@ -225,10 +216,6 @@ public final class LogEnd {
                 .allMatch(seat -> heard.get(seat.url()) instanceof PanelCalls.Heard one
                         && one.roll().life().equals(seat.life())
                         && !one.roll().sealed());
-        if (whole && !reuses) {
-            leasedReplies = heard;
-            leasedUntilNanos = startNanos + Announcer.READ_LEASE.toNanos();
-        }
         return whole && heard.size() == replies.size() ? heard : null;
     }
 
