@@ -6,14 +6,20 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.task.Lane;
+import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Shares the inspection of a large commit's files with the workers. They take groups of files from the front and the server
@@ -26,6 +32,10 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
     private static final int TASKS_PER_SLOT = 4;
     private static final int LEAST_FILES_PER_TASK = 32;
     private static final int MOST_FILES_PER_TASK = 512;
+
+    private static final int LEAST_FILES_TO_SURVEY = 1024;
+    private static final int PARALLEL_SURVEYS = 1024;
+    private static final int MOST_PARALLEL_SURVEYS_PER_TASK = 32;
 
     /** A file, and how its fields are to map to the table's columns. */
     public record Offer(String location, Binding binding) {
@@ -41,6 +51,32 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
                 some -> node.parquet()
                         .inspectForBuilds(
                                 tableId, some, Offer::location, parallelism, file -> file.inspect(node, schema)));
+    }
+
+    /** Has the footers of a large import read, so that the take-in then gives their outlines with no request. */
+    public static void survey(
+            NodeContext node, TaskBoard board, String tableId, List<String> files, int parallelismHere) {
+        if (files.size() <= LEAST_FILES_TO_SURVEY
+                || board.slots() == 0
+                || !(node.store() instanceof TakeIn takeIn && takeIn.defersChecks())) {
+            return;
+        }
+        List<List<String>> groups = Groups.ofSize(files, FooterPacks.FILES_PER_PACK);
+        int parallelism = Math.clamp(
+                PARALLEL_SURVEYS / Math.clamp(board.slots(), 1, groups.size()), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
+        List<SurveyFooters> tasks = groups.stream()
+                .map(some -> new SurveyFooters(tableId, some, parallelism))
+                .toList();
+        share(
+                node,
+                board,
+                tableId,
+                tasks,
+                (found, _) -> {
+                    found.addTo(takeIn);
+                    return !found.files().isEmpty();
+                },
+                place -> new SurveyFooters(tableId, groups.get(place), parallelismHere).survey(node));
     }
 
     boolean isWorthwhile(int files) {
@@ -60,35 +96,51 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
                 MOST_FILES_PER_TASK);
         List<List<Offer>> groups = Groups.ofSize(files, perTask);
         boolean defersChecks = node.store() instanceof TakeIn takeIn && takeIn.defersChecks();
-        TaskGroup group = new TaskGroup(Lane.BUILD, true);
-        List<CompletableFuture<Result>> tasks = groups.stream()
-                .map(some -> board.submit(
-                        tableId,
-                        new ReadFooters(schema, some, defersChecks, defersChecks ? tableId : null),
-                        group,
-                        null))
+        List<ReadFooters> tasks = groups.stream()
+                .map(some -> new ReadFooters(schema, some, defersChecks, defersChecks ? tableId : null))
                 .toList();
-        // Each is decoded as it comes, and not all by this thread at the end.
-        List<CompletableFuture<List<ParquetSource>>> results = tasks.stream()
-                .map(task -> task.thenApply(SharedInspection::sourcesIn))
-                .toList();
-        try {
-            List<List<ParquetSource>> found = new ArrayList<>();
-            for (int last = groups.size() - 1; last >= 0; last--) {
-                List<ParquetSource> sources = tasks.get(last).cancel(false)
-                        ? List.of()
-                        : node.scheduler().await(results.get(last));
-                found.add(sources.isEmpty() ? here.apply(groups.get(last)) : sources);
-            }
-            return found.reversed().stream().flatMap(List::stream).toList();
-        } finally {
-            tasks.forEach(task -> task.cancel(false));
-        }
+        Map<Integer, List<ParquetSource>> sources = new ConcurrentSkipListMap<>();
+        share(
+                node,
+                board,
+                tableId,
+                tasks,
+                (found, place) -> {
+                    sources.put(place, found.sources());
+                    return !found.sources().isEmpty();
+                },
+                place -> sources.put(place, here.apply(groups.get(place))));
+        return sources.values().stream().flatMap(List::stream).toList();
     }
 
-    private static List<ParquetSource> sourcesIn(Result result) {
-        return result.failure() != null
-                ? List.of()
-                : result.get(ReadFooters.Found.class).sources();
+    /**
+     * @param take gets each result as it comes, with its task's place, and returns whether it will do
+     * @param here does the task at a place on this server
+     */
+    private static <R> void share(
+            NodeContext node,
+            TaskBoard board,
+            String tableId,
+            List<? extends Task<R>> tasks,
+            BiPredicate<R, Integer> take,
+            IntConsumer here) {
+        TaskGroup group = new TaskGroup(Lane.BUILD, true);
+        List<CompletableFuture<Result>> results = tasks.stream()
+                .map(task -> board.submit(tableId, task, group, null))
+                .toList();
+        List<CompletableFuture<Boolean>> taken = IntStream.range(0, tasks.size())
+                .mapToObj(place -> results.get(place)
+                        .thenApply(result -> result.failure() == null
+                                && take.test(result.get(tasks.get(place).resultType()), place)))
+                .toList();
+        try {
+            for (int last = tasks.size() - 1; last >= 0; last--) {
+                if (results.get(last).cancel(false) || !node.scheduler().await(taken.get(last))) {
+                    here.accept(last);
+                }
+            }
+        } finally {
+            results.forEach(result -> result.cancel(false));
+        }
     }
 }

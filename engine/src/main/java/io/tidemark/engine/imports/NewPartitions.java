@@ -180,6 +180,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
+        if (commit.imports() || first) {
+            SharedInspection.survey(context, server.board(), table.id(), files, parallelism);
+        }
         Function<String, Found> find = file -> find(table.schema(), rules, file);
         List<Found> found = commit.imports() || first
                 ? context.parquet().inspectForBuilds(table.id(), named, policy::check, parallelism, find)

@@ -10,6 +10,7 @@ import io.tidemark.engine.build.MergeClippings;
 import io.tidemark.engine.build.MergeRange;
 import io.tidemark.engine.cleanup.ListUnnamed;
 import io.tidemark.engine.commit.ReadFooters;
+import io.tidemark.engine.commit.SurveyFooters;
 import io.tidemark.engine.compaction.CarryDeletes;
 import io.tidemark.engine.compaction.CompactFiles;
 import io.tidemark.engine.deletion.FindMatches;
@@ -48,6 +49,7 @@ import io.tidemark.engine.verify.TakeSurvey;
     @JsonSubTypes.Type(ClipPieces.class),
     @JsonSubTypes.Type(MergeClippings.class),
     @JsonSubTypes.Type(ReadFooters.class),
+    @JsonSubTypes.Type(SurveyFooters.class),
     @JsonSubTypes.Type(ShuffleKeys.class),
     @JsonSubTypes.Type(ScanUnindexedKeys.class),
     @JsonSubTypes.Type(SettleRange.class),

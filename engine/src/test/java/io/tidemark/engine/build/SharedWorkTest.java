@@ -20,6 +20,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
@@ -36,6 +37,7 @@ import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,6 +105,32 @@ class SharedWorkTest {
     void theFilesOfALargeImportAreInspectedByTheWorkerUnderTheirOwnBindings() {
         inspect400Files();
         assertThat(inspectedByServer.get()).isLessThan(200);
+    }
+
+    @Test
+    void theFootersOfALargeFolderAreReadByTheWorkerAndSayTheSame() {
+        Schema schema = Schemas.create(
+                List.of(NUMBER, new ColumnDefinition("more", "list<struct<price:decimal(9,2)>>", false)), List.of());
+        List<String> files = IntStream.range(0, 1100).mapToObj(i -> FOREIGN + i).toList();
+        for (int i = 0; i < files.size(); i++) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            ParquetWriter writer = new ParquetWriter(schema.columns().subList(0, 1 + i % 2), bytes);
+            writer.write(Arrays.copyOf(new Object[] {i % 3 == 0 ? null : 1L}, 1 + i % 2));
+            writer.finish(files.get(i));
+            store.put(files.get(i), bytes.toByteArray());
+        }
+        NodeContext shared = serverNode.during(TakeIn.partOf(serverNode.store(), true));
+        NodeContext alone = serverNode.during(TakeIn.partOf(store, true));
+
+        SharedInspection.survey(shared, server.board(), "new", files, 1);
+
+        for (String file : files) {
+            assertThat(shared.parquet().inspect(file, schema))
+                    .isEqualTo(alone.parquet().inspect(file, schema));
+            assertThat(shared.parquet().outlineOf(file))
+                    .isEqualTo(alone.parquet().outlineOf(file));
+        }
+        assertThat(inspectedByServer.get()).isLessThan(files.size() / 4);
     }
 
     private void inspect400Files() {

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class FooterPacks {
     public static final FooterPacks NONE = new FooterPacks(List.of());
 
-    static final int FILES_PER_PACK = 128;
+    public static final int FILES_PER_PACK = 128;
 
     private static final Logger LOG = LoggerFactory.getLogger(FooterPacks.class);
     private static final String FOLDER = "footers/";

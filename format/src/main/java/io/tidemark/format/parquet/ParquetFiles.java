@@ -88,7 +88,7 @@ public final class ParquetFiles {
         return asInput(
                 location,
                 () -> takeIn.surveyOf(location)
-                        .flatMap(survey -> Inspection.bind(survey, schema, binding))
+                        .flatMap(survey -> takeIn.bind(survey, schema, binding))
                         .orElseGet(
                                 () -> inTakeIn(takeIn, location, file -> file.bindChecked(schema, binding, takeIn))));
     }

@@ -6,6 +6,7 @@ import io.tidemark.format.parquet.value.Conversions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,12 @@ record Survey(FileOutline outline, ParquetSource source, ValueCheck.@Nullable Ve
     /** Null if the table asks more of a column than its own type does, so that the statistics are needed again. */
     ValueCheck.@Nullable Verdict verdictOn(Projection projection) {
         return projection.sources().stream().allMatch(this::asksNoMore) ? asStored : null;
+    }
+
+    boolean isLike(Survey other) {
+        return outline.equals(other.outline)
+                && Objects.equals(asStored, other.asStored)
+                && neverNull.equals(other.neverNull);
     }
 
     private boolean asksNoMore(Projection.Source source) {

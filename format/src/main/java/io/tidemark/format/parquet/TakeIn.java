@@ -5,6 +5,7 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.identity.BlockSums;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.ReadChecks;
 import io.tidemark.store.Slice;
@@ -41,6 +42,8 @@ public final class TakeIn extends ForwardingStore {
 
     private record Version(String location, @Nullable String etag) {}
 
+    private record Bound(Survey survey, Schema schema, Binding offered, Binding result) {}
+
     enum Rules {
         /** Checks that need pages beyond the allowance are left to reads. */
         DEFERRING,
@@ -58,6 +61,7 @@ public final class TakeIn extends ForwardingStore {
     private final Map<FileField, FileField> fields = new ConcurrentHashMap<>();
     private final Map<String, byte[]> unpacked = new ConcurrentHashMap<>();
     private volatile boolean packing;
+    private volatile @Nullable Bound lastBound;
     private volatile int likelyFooterBytes = Trailer.LEAST_FIRST_READ_BYTES;
     private long pageBytesLeft;
     private long footerBytesLeft = CACHED_FOOTER_BYTES;
@@ -182,6 +186,23 @@ public final class TakeIn extends ForwardingStore {
 
     Optional<Survey> surveyOf(String location) {
         return Optional.ofNullable(surveys.get(location));
+    }
+
+    public SurveyedFiles surveysOf(List<String> locations) {
+        return SurveyedFiles.of(locations.stream()
+                .flatMap(location -> surveyOf(location).stream())
+                .toList());
+    }
+
+    /** As {@link Inspection#bind}. The files of a partition all get the same binding, which is worked out once. */
+    Optional<ParquetSource> bind(Survey survey, Schema schema, Binding offered) {
+        Bound last = lastBound;
+        if (last != null && last.offered.equals(offered) && last.schema.equals(schema) && last.survey.isLike(survey)) {
+            return Optional.of(survey.source().withBinding(last.result));
+        }
+        Optional<ParquetSource> bound = Inspection.bind(survey, schema, offered);
+        bound.ifPresent(source -> lastBound = new Bound(survey, schema, offered, source.binding()));
+        return bound;
     }
 
     void keep(Survey survey) {

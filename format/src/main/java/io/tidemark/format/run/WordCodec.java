@@ -97,6 +97,11 @@ final class WordCodec {
 
     private int select(FieldValues values, long @Nullable [] rows, int length) {
         long[] anyRows = rows == null ? ordinals : rows;
+        if (Arrays.equals(values.lengths, 0, values.count - 1, values.lengths, 1, values.count)) {
+            System.arraycopy(values.starts, 0, starts, 0, values.count);
+            numbers.setRows(anyRows, rows == null ? 0 : values.count);
+            return values.count;
+        }
         int count = 0;
         for (int i = 0; i < values.count; i++) {
             starts[count] = values.starts[i];

@@ -104,7 +104,10 @@ public final class Importer {
                         request,
                         vacancy,
                         id,
-                        read(request, () -> new FolderSource(context, policy).read(id, request.source(), files))));
+                        read(
+                                request,
+                                () -> new FolderSource(context, policy)
+                                        .read(server.board(), id, request.source(), files))));
     }
 
     private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {

@@ -2,11 +2,13 @@ package io.tidemark.store.wrapper;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +25,8 @@ public final class HedgedStore extends RepeatingStore {
 
     /** With more in flight the server or the store is overloaded, and further threads and requests would add to that. */
     private static final int MOST_IN_FLIGHT = 256;
+
+    private static final int MOST_IN_FLIGHT_BESIDE_A_FOOTER = 16;
 
     private final AtomicInteger inFlight = new AtomicInteger();
     /** By bucket, or a store that is slower than the others would get every request twice. */
@@ -41,6 +45,14 @@ public final class HedgedStore extends RepeatingStore {
     @Override
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
         return scheduler.blocking(request);
+    }
+
+    /** A commit waits for its one footer. An import's many are bound by the rate of requests, which copies would only use up. */
+    @Override
+    public Optional<ObjectEnd> readEnd(String location, int bytes) {
+        return inFlight.get() < MOST_IN_FLIGHT_BESIDE_A_FOOTER
+                ? super.readEnd(location, bytes)
+                : scheduler.blocking(() -> inner.readEnd(location, bytes));
     }
 
     @Override

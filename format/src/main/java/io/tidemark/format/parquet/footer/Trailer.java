@@ -3,7 +3,6 @@ package io.tidemark.format.parquet.footer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.HeapRoom;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 
 /**
  * The last bytes of a file, still encoded.
@@ -92,8 +93,10 @@ public record Trailer(String location, long start, byte[] bytes) {
     public FileMetaData decode() {
         try {
             // The limit stops a damaged count from allocating more than the bytes could hold.
-            return Util.readFileMetaData(new ByteArrayInputStream(bytes), bytes.length);
-        } catch (IOException | RuntimeException | StackOverflowError e) {
+            FileMetaData metadata = new FileMetaData();
+            metadata.read(new TCompactProtocol(new ThriftBytes(bytes), bytes.length, bytes.length));
+            return metadata;
+        } catch (TException | RuntimeException | StackOverflowError e) {
             throw new DamagedObjectException(location, "its Parquet footer cannot be decoded", e);
         }
     }

@@ -1,0 +1,64 @@
+package io.tidemark.format.parquet;
+
+import io.tidemark.core.Since;
+import io.tidemark.format.parquet.footer.FileField;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a worker has learnt from some footers, on its way to the server's {@link TakeIn}. Files share their outlines. */
+@Since(TakeIn.FEATURE_LEVEL)
+public record SurveyedFiles(List<Outline> outlines, List<File> files) {
+    public static final SurveyedFiles NONE = new SurveyedFiles(List.of(), List.of());
+
+    record Outline(
+            List<FileField> fields,
+            String writer,
+            Map<String, String> durationUnits,
+            List<Integer> filled,
+            List<String> untyped,
+            List<String> partitionedBy) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    record File(int outline, ParquetSource source, ValueCheck.@Nullable Verdict asStored, byte[] neverNull) {}
+
+    static SurveyedFiles of(List<Survey> surveys) {
+        Map<FileOutline, Integer> places = new IdentityHashMap<>();
+        List<Outline> outlines = new ArrayList<>();
+        List<File> files = new ArrayList<>();
+        for (Survey survey : surveys) {
+            FileOutline its = survey.outline();
+            int place = places.computeIfAbsent(its, unused -> outlines.size());
+            if (place == outlines.size()) {
+                outlines.add(new Outline(
+                        its.fields(),
+                        its.writer(),
+                        its.durationUnits(),
+                        its.filled().stream().boxed().toList(),
+                        its.untyped(),
+                        its.partitionedBy()));
+            }
+            files.add(new File(
+                    place,
+                    survey.source(),
+                    survey.asStored(),
+                    survey.neverNull().toByteArray()));
+        }
+        return new SurveyedFiles(outlines, files);
+    }
+
+    public void addTo(TakeIn takeIn) {
+        List<FileOutline> shared = new ArrayList<>();
+        for (Outline its : outlines) {
+            BitSet filled = new BitSet();
+            its.filled.forEach(filled::set);
+            shared.add(takeIn.shared(new FileOutline(
+                    its.fields, its.writer, its.durationUnits, filled, its.untyped, its.partitionedBy)));
+        }
+        files.forEach(file -> takeIn.keep(
+                new Survey(shared.get(file.outline), file.source, file.asStored, BitSet.valueOf(file.neverNull))));
+    }
+}
