@@ -10,7 +10,6 @@ import io.tidemark.store.ObjectInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class DeltaLog {
     /** After more than this, a checkpoint is the shorter way to the latest version. */
     private static final int MOST_NEW_COMMITS = 1_000;
+
+    private static final int PROBES_AT_ONCE = 16;
 
     /** @param commits the last few, with no gap */
     record Latest(List<Commit> commits, Protocol protocol, Commit.Metadata metadata, DeltaSchema columns) {
@@ -88,27 +89,45 @@ final class DeltaLog {
                 : Optional.empty();
     }
 
+    /** Kernel would read the commits after the checkpoint one by one. */
     private Latest load() {
         Kernel kernel = new Kernel(table);
         LogSegment segment = kernel.segment(Optional.empty());
         // Its tag is taken first, so that the next look notices a table that takes this one's place meanwhile.
-        ObjectInfo file = stat(segment.getVersion())
+        ObjectInfo last = stat(segment.getVersion())
                 .orElseThrow(() -> new MissingObjectException(table.commit(segment.getVersion())));
-        CompletableFuture<Commit> last = table.scheduler().fork(() -> Commit.read(table, file));
-        var found = kernel.definition(segment);
-        Commit.Metadata metadata = new Commit.Metadata(
-                found.metadata.getId(),
-                new Commit.Metadata.Format(found.metadata.getFormat().getProvider()),
-                found.metadata.getSchemaString(),
-                found.metadata.getConfiguration());
-        return new Latest(
-                List.of(table.scheduler().await(last)),
-                new Protocol(
-                        found.protocol.getMinReaderVersion(),
-                        found.protocol.getReaderFeatures(),
-                        found.protocol.getWriterFeatures()),
-                metadata,
-                metadata.columns());
+        Stream<ObjectInfo> earlier = segment.getDeltas().stream()
+                .map(file -> new ObjectInfo(file.getPath(), file.getSize(), ""))
+                .filter(file -> Commit.versionOf(file) < segment.getVersion());
+        CompletableFuture<List<Commit>> commits = table.scheduler()
+                .fork(() -> read(Stream.concat(earlier, Stream.of(last)).toList()));
+        var found = kernel.definitionInCheckpoint(segment);
+        return after(
+                found.map(some -> some.protocol)
+                        .map(some -> new Protocol(
+                                some.getMinReaderVersion(), some.getReaderFeatures(), some.getWriterFeatures()))
+                        .orElse(null),
+                found.map(some -> some.metadata)
+                        .map(some -> new Commit.Metadata(
+                                some.getId(),
+                                new Commit.Metadata.Format(some.getFormat().getProvider()),
+                                some.getSchemaString(),
+                                some.getConfiguration()))
+                        .orElse(null),
+                table.scheduler().await(commits));
+    }
+
+    private static Latest after(@Nullable Protocol first, Commit.@Nullable Metadata described, List<Commit> commits) {
+        Protocol protocol = first;
+        Commit.Metadata metadata = described;
+        for (Commit commit : commits) {
+            protocol = commit.protocol() == null ? protocol : commit.protocol();
+            metadata = commit.metadata() == null ? metadata : commit.metadata();
+        }
+        if (protocol == null || metadata == null) {
+            throw new IllegalStateException("its log has no protocol or no metadata");
+        }
+        return new Latest(commits, protocol, metadata, metadata.columns());
     }
 
     /** That the next commit is absent means nothing unless the last one is still there. */
@@ -123,16 +142,12 @@ final class DeltaLog {
                 || !files.getFirst().etag().equals(last.etag())) {
             return load();
         }
-        List<Commit> commits = new ArrayList<>(before.commits);
-        Protocol protocol = before.protocol;
-        Commit.Metadata metadata = before.metadata;
-        for (Commit commit : read(files.subList(1, files.size()))) {
-            commits.add(commit);
-            protocol = Objects.requireNonNullElse(commit.protocol(), protocol);
-            metadata = Objects.requireNonNullElse(commit.metadata(), metadata);
+        if (files.size() == 1) {
+            return before;
         }
-        return new Latest(
-                commits, protocol, metadata, metadata.equals(before.metadata) ? before.columns : metadata.columns());
+        List<Commit> fresh = read(files.subList(1, files.size()));
+        return after(before.protocol, before.metadata, fresh)
+                .with(Stream.concat(before.commits.stream(), fresh.stream()).toList());
     }
 
     /** A local folder is not listed, so only this shows a log that goes on after a hole. */
@@ -156,11 +171,15 @@ final class DeltaLog {
     /** Consecutive commits between two versions. A bucket tells in one request, while a local folder would be listed whole. */
     private List<ObjectInfo> files(long first, long last) {
         if (Locations.isFileUri(table.place())) {
-            List<ObjectInfo> later = LongStream.rangeClosed(first + 1, last)
-                    .mapToObj(this::stat)
-                    .takeWhile(Optional::isPresent)
-                    .map(Optional::get)
-                    .toList();
+            List<ObjectInfo> later = new ArrayList<>();
+            for (long asked = first; asked < last && asked == first + later.size(); ) {
+                long next = asked + 1;
+                asked = Math.min(last, next + (later.size() < 2 ? 0 : PROBES_AT_ONCE));
+                table.readAll(LongStream.rangeClosed(next, asked).boxed().toList(), this::stat).stream()
+                        .takeWhile(Optional::isPresent)
+                        .map(Optional::get)
+                        .forEach(later::add);
+            }
             return Stream.concat(stat(first).stream(), later.stream()).toList();
         }
         List<ObjectInfo> files = listedFrom(first)

@@ -18,8 +18,9 @@ import io.delta.kernel.internal.replay.LogReplay;
 import io.delta.kernel.internal.replay.ProtocolMetadataLogReplay;
 import io.delta.kernel.internal.snapshot.LogSegment;
 import io.delta.kernel.internal.snapshot.SnapshotManager;
-import io.delta.kernel.internal.table.SnapshotFactory;
+import io.delta.kernel.internal.util.FileNames;
 import io.delta.kernel.utils.CloseableIterator;
+import io.delta.kernel.utils.FileStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -34,14 +35,22 @@ record Kernel(TableFolder table) implements Engine {
         return new SnapshotManager(ROOT).getLogSegmentForVersion(this, Optional.empty(), List.of(), version);
     }
 
-    ProtocolMetadataLogReplay.Result definition(LogSegment segment) {
-        SnapshotMetrics unread = new SnapshotMetrics();
-        return ProtocolMetadataLogReplay.loadProtocolAndMetadata(
-                this,
-                ROOT,
-                segment,
-                SnapshotFactory.createLazyChecksumFileLoaderWithMetrics(this, new Lazy<>(() -> segment), unread),
-                unread);
+    /** Empty if there is no checkpoint. */
+    Optional<ProtocolMetadataLogReplay.Result> definitionInCheckpoint(LogSegment segment) {
+        return segment.getCheckpointVersionOpt().map(version -> {
+            FileStatus commit = FileStatus.of(FileNames.deltaFile(segment.getLogPath(), version), 0, 0);
+            LogSegment alone = new LogSegment(
+                    segment.getLogPath(),
+                    version,
+                    List.of(),
+                    List.of(),
+                    segment.getCheckpoints(),
+                    commit,
+                    Optional.empty(),
+                    Optional.of(version));
+            return ProtocolMetadataLogReplay.loadProtocolAndMetadata(
+                    this, ROOT, alone, new Lazy<>(Optional::empty), new SnapshotMetrics());
+        });
     }
 
     /** Gives the action that added each of a version's files. */

@@ -68,6 +68,7 @@ final class DeltaBench implements Callable<Integer> {
                 for (int turn = 0; turn <= turns; turn++) {
                     for (String format : List.of("iceberg", "delta")) {
                         ObjectNode figures = turn == 0 ? Json.object() : report.withObjectProperty(format);
+                        twin.touch();
                         long startNanos = System.nanoTime();
                         Table table = format.equals("delta")
                                 ? client.followDelta(

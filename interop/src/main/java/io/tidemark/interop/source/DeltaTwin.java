@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,13 @@ public final class DeltaTwin {
             actions.forEach(action -> writer.write(
                     CHECKPOINT.stream().map(column -> action.get(column.name())).toArray()));
             writer.finish(checkpoint.toString());
+        }
+    }
+
+    /** Makes servers forget what they know of the log, so that the next start is a cold one. */
+    public void touch() throws IOException {
+        for (long each = 0; each < version; each++) {
+            Files.setLastModifiedTime(log.resolve("%020d.json".formatted(each)), FileTime.from(Instant.now()));
         }
     }
 
