@@ -44,6 +44,16 @@ I had guessed 70 ns to encode a row and 40 to decode it. They took 135 and 85, a
 | A trend is looked for in a sample | 12 to 4 for each encoding |
 | Narrow numbers are packed in pairs, and groups of zeros not at all | 25 to 22 for each encoding |
 
+All nodes' nanoseconds a row in a warm `bench build --quiet` of 20 million rows in a folder, by turns on four cores of a very busy machine:
+
+| Index | Before | After |
+| --- | --- | --- |
+| Postcode | 1,105, 915, 945 | 910, 810, 800 |
+| Key | 970, 825, 855 | 820, 690, 850 |
+
+**The goal of 500 ns is missed.** About 100 go to the source's pages, 80 to making entries, 200 to two sorts and to fetching keys from memory, 125 to the encoding, and 90 to moving pieces. No loop has over a tenth.
+What stands in the way is that an entry stays 62 bytes of text until its last step, and is copied about eight times. Packing the carried values once, as a payload that sorts and merges do not look into, is the next design to try.
+
 ## What did nothing for plain builds
 
 Sorting and merging both indexes from Spark's files on one thread took 242 ns a row, by turns in one process.
@@ -56,3 +66,5 @@ Sorting and merging both indexes from Spark's files on one thread took 242 ns a 
 | Snappy with no branch for a literal | 46 for a UUID, against 45 |
 
 All are within the noise, so none was kept. A quiet job keeps its cores over 95% busy. Of a first job's 20 core-seconds, 15 are tasks, 2.5 compiling and 1 collecting.
+
+On those cores, a fresh cluster imported 50 million rows in six of Spark's files and built both indexes in 6.4, 5.7 and 5.6 s. By turns, the code before these changes took 7.4, 6.4 and 5.6 s, and DuckDB's two sorts 20.2, 23.8 and 21.5 s. That is 3.1, 4.1 and 3.8 times as fast, against a goal of 4.
