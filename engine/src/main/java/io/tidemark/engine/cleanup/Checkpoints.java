@@ -76,7 +76,7 @@ public final class Checkpoints {
         if (head.slot() >= slotOfNext(previous, term.settings())) {
             follow(previous, head);
         } else if (isOld(head)) {
-            replaceLog();
+            replaceLog(true);
         }
     }
 
@@ -96,8 +96,7 @@ public final class Checkpoints {
         // The boundary stays one checkpoint behind, so that followers go on reading slots.
         if (previous.slot() > 1) {
             // What lies below the boundary is rare and slow to list, but must be erased too.
-            if (sweptNanos instanceof Long swept
-                    && term.scheduler().since(swept).compareTo(longestInterval(head)) < 0) {
+            if (!isSweepDue(head)) {
                 timeline.log().trimFromBoundaryThrough(previous.slot());
             } else {
                 sweptNanos = term.scheduler().nanoTime();
@@ -106,16 +105,30 @@ public final class Checkpoints {
         }
     }
 
+    private boolean isSweepDue(Head head) {
+        return !(sweptNanos instanceof Long swept)
+                || term.scheduler().since(swept).compareTo(longestInterval(head)) >= 0;
+    }
+
     static long slotOfNext(Checkpoint previous, Settings settings) {
         return previous.slot()
                 + (long) (settings.checkpointSlots() * Math.max(1, previous.bytes() / BYTES_PER_INTERVAL));
     }
 
-    /** Leaves only a checkpoint of the present. */
-    public void replaceLog() {
+    /**
+     * Leaves only a checkpoint of the present.
+     *
+     * @param erasing also looks for stray pages, however many there are to list
+     */
+    public void replaceLog(boolean erasing) {
         Head head = timeline.known();
         write(head);
-        timeline.log().trimThrough(head.slot());
+        if (erasing || isSweepDue(head)) {
+            sweptNanos = term.scheduler().nanoTime();
+            timeline.log().trimThrough(head.slot());
+        } else {
+            timeline.log().trimQuicklyThrough(head.slot());
+        }
     }
 
     private static Duration longestInterval(Head head) {

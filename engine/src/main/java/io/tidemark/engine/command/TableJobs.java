@@ -184,7 +184,7 @@ public final class TableJobs {
             // The store may be full, and a checkpoint would take the room of the reserve.
             cleanup.sweep(doomed);
             cleanup.repack(effort);
-            cleanRounds.run(checkpoints::replaceLog);
+            cleanRounds.run(() -> checkpoints.replaceLog(effort == Effort.PURGE));
         }
         if (effort == Effort.PURGE) {
             cleanup.eraseLeftovers(effort);

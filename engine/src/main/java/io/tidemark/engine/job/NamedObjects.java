@@ -17,6 +17,7 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -32,19 +33,22 @@ public final class NamedObjects {
         return of(state, FileQuery.ANY);
     }
 
-    /** Those of the locations that it names. */
+    /** Those of some locations in the store that it names. */
     public static Set<String> among(TableState state, Collection<String> locations) {
-        Set<String> wanted = Set.copyOf(locations);
-        return wanted.isEmpty()
-                ? wanted
-                : of(state, FileQuery.locatedAt(wanted))
-                        .filter(wanted::contains)
-                        .collect(Collectors.toSet());
+        Set<String> left = new HashSet<>(locations);
+        Set<String> named = new HashSet<>();
+        if (!left.isEmpty()) {
+            of(state, FileQuery.NONE).filter(left::remove).forEach(named::add);
+            state.files()
+                    .matching(FileQuery.without(FileTrait.OUTSIDE_STORE).and(FileQuery.locatedAt(left)))
+                    .forEach(file -> named.add(file.source().location()));
+        }
+        return named;
     }
 
     /** For any number of locations in the store. One thread at a time may ask. */
     public static Predicate<String> test(TableState state) {
-        Set<String> others = of(state, FileQuery.locatedAt(Set.of())).collect(Collectors.toSet());
+        Set<String> others = of(state, FileQuery.NONE).collect(Collectors.toSet());
         FilesByLocation files = new FilesByLocation(state.files(), FileQuery.without(FileTrait.OUTSIDE_STORE));
         return location -> others.contains(location)
                 || (!location.startsWith(TableLog.folderOf(state.id())) && files.has(location));

@@ -227,7 +227,7 @@ final class IndexedSnapshot {
     /** To follow a path's links takes longer than all else that a plan does for a file, and a location has none. */
     private String locationOf(DataFile file) {
         return locationsByPath.computeIfAbsent(file.location(), path -> {
-            String uri = IcebergPaths.toUri(path);
+            String uri = ManifestPaths.uriOf(path);
             return knowsAll || mirrored.containsKey(uri) ? uri : sources.io().locate(path);
         });
     }

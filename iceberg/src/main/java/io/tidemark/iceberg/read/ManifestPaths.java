@@ -6,6 +6,7 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ManifestContent;
@@ -26,6 +29,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which of a source's manifests may list some files, so that a plan need not read the others. It reads each manifest
@@ -33,6 +37,8 @@ import org.apache.iceberg.io.FileIO;
  */
 record ManifestPaths(NodeContext context, TableState state, long at, TableMetadata metadata, FileIO io) {
     private static final int PARALLEL_READS = 16;
+    private static final double BYTES_READ_AT_ONCE = 32 << 20;
+    private static final Pattern PLAIN = Pattern.compile("file://(/[\\w=-][\\w=.-]*+)++");
     private static final List<String> FIELDS = List.of("file_path");
 
     private record Key(TablePaths origin, long comparedAt, String path, long length) implements CacheKey {}
@@ -56,9 +62,13 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
                 unread.add(manifest);
             }
         }
-        for (List<ManifestFile> some : Groups.ofSize(unread, PARALLEL_READS)) {
+        // For many manifests, one pass over the table is quicker than a search for each few.
+        FilesByLocation table =
+                unread.size() > 4 * PARALLEL_READS ? new FilesByLocation(state.files(), FileQuery.ANY) : null;
+        for (List<ManifestFile> some : Groups.packed(
+                unread, manifest -> Math.max(1.0 / PARALLEL_READS, manifest.length() / BYTES_READ_AT_ONCE))) {
             if (summaries.values().stream().allMatch(Summary::mirrored)) {
-                summarize(some, summaries);
+                summarize(some, table, summaries);
             }
         }
         if (!summaries.values().stream().allMatch(Summary::mirrored)) {
@@ -69,6 +79,11 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
                 .removeIf(summary ->
                         Arrays.stream(wanted).allMatch(hash -> Arrays.binarySearch(summary.hashes, hash) < 0));
         return Optional.of(summaries.keySet());
+    }
+
+    /** For a local file, {@link IcebergPaths#toUri} asks the file system whether it is a folder. */
+    static String uriOf(String dataFile) {
+        return PLAIN.matcher(dataFile).matches() ? dataFile : IcebergPaths.toUri(dataFile);
     }
 
     /** The same snapshot with only these data manifests. Iceberg's planner takes no list of them in any other way. */
@@ -88,16 +103,22 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
                 });
     }
 
-    private void summarize(List<ManifestFile> manifests, Map<ManifestFile, Summary> summaries) {
+    private void summarize(
+            List<ManifestFile> manifests, @Nullable FilesByLocation table, Map<ManifestFile, Summary> summaries) {
         List<List<String>> listed = context.scheduler().map(manifests, PARALLEL_READS, this::pathsIn);
-        Set<String> all = listed.stream().flatMap(List::stream).collect(Collectors.toSet());
-        Set<String> held = state.filesAt(at, FileQuery.locatedAt(all))
-                .map(file -> file.source().location())
-                .collect(Collectors.toSet());
+        Predicate<String> held = table != null
+                ? location -> table.at(location).anyMatch(file -> file.visibleAt(at))
+                : state.filesAt(
+                                at,
+                                FileQuery.locatedAt(
+                                        listed.stream().flatMap(List::stream).collect(Collectors.toSet())))
+                        .map(file -> file.source().location())
+                        .collect(Collectors.toSet())::contains;
         for (int i = 0; i < manifests.size(); i++) {
             List<String> paths = listed.get(i);
             Summary summary = new Summary(
-                    paths.stream().mapToInt(String::hashCode).sorted().toArray(), held.containsAll(paths));
+                    paths.stream().mapToInt(String::hashCode).sorted().toArray(),
+                    paths.stream().allMatch(held));
             context.cache().put(keyOf(manifests.get(i)), summary, (long) Integer.BYTES * paths.size());
             summaries.put(manifests.get(i), summary);
         }
@@ -107,7 +128,7 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
         try (var entries =
                 ManifestFiles.read(manifest, io, metadata.specsById()).select(FIELDS)) {
             return StreamSupport.stream(entries.spliterator(), false)
-                    .map(file -> IcebergPaths.toUri(file.location()))
+                    .map(file -> uriOf(file.location()))
                     .toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

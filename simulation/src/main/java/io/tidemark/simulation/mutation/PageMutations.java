@@ -35,7 +35,7 @@ final class PageMutations {
                     "page-twin",
                     "A page's twin stands in for it",
                     "Read only the page",
-                    new Edit("PageStore", "read(folder + name + TWIN)", "read(folder + name)")));
+                    new Edit("PageStore", "read(name + TWIN)", "read(name)")));
 
     private PageMutations() {}
 }

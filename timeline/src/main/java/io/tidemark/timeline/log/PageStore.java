@@ -3,7 +3,6 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
-import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.TableState;
@@ -32,12 +31,13 @@ final class PageStore {
     private static final Logger LOG = LoggerFactory.getLogger(PageStore.class);
     private static final Envelope PAGE = new Envelope("TMPG", 1);
     private static final String TWIN = ".twin";
+    private static final int OBJECTS_PER_LISTING = 1000;
     private static final int PARALLEL_READS = 128;
 
     private final ObjectStore store;
     private final String folder;
 
-    /** The locations that are known to be stored. */
+    /** The copies that are known to be stored, without their folder. */
     private final Set<String> present = ConcurrentHashMap.newKeySet();
 
     private final Set<String> damaged = ConcurrentHashMap.newKeySet();
@@ -103,24 +103,30 @@ final class PageStore {
             list();
         }
         List<String> needless = present.stream()
-                .filter(location -> kept.getValue().hasLeft(nameAt(location)))
+                .filter(copy -> kept.getValue().hasLeft(nameOf(copy)))
                 .sorted()
                 .toList();
         if (!needless.isEmpty()) {
-            store.delete(needless);
+            store.delete(needless.stream().map(folder::concat).toList());
             needless.forEach(present::remove);
             needless.forEach(damaged::remove);
         }
     }
 
+    /** Whether a listing would take over one request. */
+    boolean areMany() {
+        return present.size() > OBJECTS_PER_LISTING;
+    }
+
     /** Whether the location is that of a page which neither this state nor a later one has. */
     boolean hasLeft(TableState state, String location) {
-        return location.startsWith(folder) && CheckpointPages.Needs.of(state).hasLeft(nameAt(location));
+        return location.startsWith(folder)
+                && CheckpointPages.Needs.of(state).hasLeft(nameOf(location.substring(folder.length())));
     }
 
     private void list() {
         Set<String> found = store.list(folder, Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
+                .map(object -> object.location().substring(folder.length()))
                 .collect(Collectors.toSet());
         present.retainAll(found);
         present.addAll(found);
@@ -129,11 +135,11 @@ final class PageStore {
 
     /** Each checkpoint reads one page, so that rot is found in time, and the loss of the whole folder at once. */
     private boolean isSampleSound(List<String> names, Head head) {
-        List<String> stored =
-                names.stream().flatMap(this::copiesOf).filter(this::isStored).toList();
+        int choice = Math.floorMod(head.token().hashCode(), 2 * names.size());
+        String copy = names.get(choice / 2) + (choice % 2 == 0 ? "" : TWIN);
         try {
-            if (!stored.isEmpty()) {
-                read(stored.get(Math.floorMod(head.token().hashCode(), stored.size())));
+            if (isStored(copy)) {
+                read(copy);
             }
             return true;
         } catch (DamagedObjectException flaw) {
@@ -141,38 +147,39 @@ final class PageStore {
         }
     }
 
-    private boolean isStored(String location) {
-        return present.contains(location) && !damaged.contains(location);
+    private boolean isStored(String copy) {
+        return present.contains(copy) && !damaged.contains(copy);
     }
 
     private void put(String name, byte[] contents) {
         byte[] label = labelOf(name);
         byte[] sealed = PAGE.seal(
                 label.length + contents.length, body -> body.put(label).put(contents));
-        copiesOf(name).filter(location -> !isStored(location)).forEach(location -> {
-            if (damaged.contains(location)) {
-                store.put(location, sealed);
+        copiesOf(name).filter(copy -> !isStored(copy)).forEach(copy -> {
+            if (damaged.contains(copy)) {
+                store.put(folder + copy, sealed);
             }
-            CheckpointParts.putWhole(store, location, sealed);
-            present.add(location);
-            damaged.remove(location);
+            CheckpointParts.putWhole(store, folder + copy, sealed);
+            present.add(copy);
+            damaged.remove(copy);
         });
     }
 
     private byte[] readEither(String name) {
         try {
-            return read(folder + name);
+            return read(name);
         } catch (DamagedObjectException flaw) {
-            byte[] contents = read(folder + name + TWIN);
+            byte[] contents = read(name + TWIN);
             LOG.warn("Its twin stands in for a page until the next checkpoint. {}", flaw.getMessage());
             return contents;
         }
     }
 
-    private byte[] read(String location) {
+    private byte[] read(String copy) {
+        String location = folder + copy;
         try {
             ByteBuffer body = PAGE.open(store.get(location), location);
-            ByteBuffer label = ByteBuffer.wrap(labelOf(nameAt(location)));
+            ByteBuffer label = ByteBuffer.wrap(labelOf(nameOf(copy)));
             if (body.mismatch(label) != label.remaining()) {
                 throw new DamagedObjectException(location, "it holds another page");
             }
@@ -180,17 +187,17 @@ final class PageStore {
             body.get(label.remaining(), contents);
             return contents;
         } catch (DamagedObjectException flaw) {
-            damaged.add(location);
+            damaged.add(copy);
             throw flaw;
         }
     }
 
     private Stream<String> copiesOf(String name) {
-        return Stream.of(folder + name, folder + name + TWIN);
+        return Stream.of(name, name + TWIN);
     }
 
-    private String nameAt(String location) {
-        return location.substring(folder.length(), location.length() - (location.endsWith(TWIN) ? TWIN.length() : 0));
+    private static String nameOf(String copy) {
+        return copy.endsWith(TWIN) ? copy.substring(0, copy.length() - TWIN.length()) : copy;
     }
 
     private static byte[] labelOf(String name) {

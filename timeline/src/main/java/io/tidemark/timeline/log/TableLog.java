@@ -187,6 +187,11 @@ public final class TableLog {
         trim(boundary().firstSlot() - 1, checkpointSlot, false);
     }
 
+    /** As {@link #trimThrough}, but of a large table it leaves the pages that a crash or a deposed sequencer has left. */
+    public void trimQuicklyThrough(long checkpointSlot) {
+        trim(0, checkpointSlot, !pages.areMany());
+    }
+
     private void trim(long afterSlot, long checkpointSlot, boolean thorough) {
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);

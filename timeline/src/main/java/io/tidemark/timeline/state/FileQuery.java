@@ -21,6 +21,8 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
         return all;
     });
 
+    public static final FileQuery NONE = new FileQuery(_ -> false, _ -> new BitSet(0));
+
     public static FileQuery with(FileTrait trait) {
         return new FileQuery(
                 trait::isOf,
