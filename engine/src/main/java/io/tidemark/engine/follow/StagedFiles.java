@@ -30,12 +30,15 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes a snapshot's new data files in, a page at a time. Workers read the footers, and each page is recorded as it comes, so
  * that a later try reads only the rest.
  */
 final class StagedFiles implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StagedFiles.class);
     private static final int PAGES_PER_BATCH = 16;
     private static final int TASKS_PER_SLOT = 2;
 
@@ -53,6 +56,7 @@ final class StagedFiles implements AutoCloseable {
     private final Deque<Step> running = new ArrayDeque<>();
     private final Deque<CompletableFuture<Outcome>> recording = new ArrayDeque<>();
     private int pages;
+    private int reusedPages;
 
     StagedFiles(
             Term term,
@@ -101,6 +105,13 @@ final class StagedFiles implements AutoCloseable {
             recordNext();
         }
         recording.forEach(term.scheduler()::await);
+        if (reusedPages > 0) {
+            LOG.info(
+                    "Table {} had {} of its {} new pages of files from an earlier try",
+                    term.state().name(),
+                    reusedPages,
+                    pages);
+        }
         return waiting;
     }
 
@@ -114,6 +125,7 @@ final class StagedFiles implements AutoCloseable {
         long free = room.mostFiles();
         if (reusable(pages + running.size(), files) instanceof PackedFiles known) {
             running.add(new Step(() -> known, null));
+            reusedPages++;
         } else if (free == 0) {
             TidemarkException refusal = room.refuse("follow a snapshot of about " + plan.files() + " more files");
             term.record(new FilesStaged(Intake.FOLLOWER, plan, 0, null));
