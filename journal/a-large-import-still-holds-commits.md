@@ -1,6 +1,6 @@
 # A large import still holds commits
 
-**Found by** a review of [the earlier work](large-imports-beside-writers.md) on it. **It is not fixed.**
+**Found by** a review of [the earlier work](large-imports-beside-writers.md) on it. It was [fixed later](a-take-in-by-steps.md).
 
 **Cause.** An import is one record, and its files' ids depend on every commit before it, so they enter the state's trees under the lock.
 
@@ -16,4 +16,4 @@ The wait still grows with the files and passes a second, so I left it out. A cur
 
 **Cost.** None, since nothing changed.
 
-**Test.** `known-bugs/index/07`, which is expected to fail.
+**Test.** `ManyFilesTest`.

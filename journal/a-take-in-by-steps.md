@@ -1,0 +1,22 @@
+# A take-in by steps
+
+**The problem.** A take-in was one record. It held the lock for 2 s at a million files, needed 3 KB of heap for each, and began again after any fault.
+[Building its trees in one pass](a-large-import-still-holds-commits.md) had only halved the wait.
+
+**The design.** A [page](files-in-packed-pages.md) counts its ids and instants from 0, so it can be recorded before its files have any. One record then gives each staged page its first id.
+Two other things grew with the files under the lock. Debt is now a set of ranges. For the receipts there were three ways:
+
+| Option | Trouble |
+| --- | --- |
+| Leave them in the record | 65,000 buckets to copy under the lock, and megabytes in its slot |
+| Stage them in the ledger, marked as pending | 24 bytes a file in the heap and in every checkpoint for a day |
+| **Write them as a run of the archive beforehand** | Each later commit of files reads a page of that run. So it is only for over 8,192 files. |
+
+**Going on after a crash.** A repeated `follow` makes a new table, since the first never got its name. I wanted it to adopt the first, but then one copy of the request could drop the table
+that another had just named. So it copies the first one's pages, each only if it lists exactly the same entries. In one run on 300,000 files, all servers were killed at 90%, and 142 of 147 pages were kept.
+It still took 11 s, against 11 s before the kill: 4 s went to the restart, and on a folder the listing costs about as much as the footers.
+
+**Left.** The table that never got its name is woken too, and follows the source until it is dropped after a day. An import reads its footers before its table or its commit exists,
+since they give the columns and the units. So its recording is in steps, but its reading is neither durable nor shown, and it still needs 3 KiB a file.
+
+**Tests.** `ManyFilesTest`, and the mutations in `PageMutations`.

@@ -1,0 +1,53 @@
+# Files in packed pages
+
+**The problem.** A file took 0.9 to 1.5 KB of every server's heap, each checkpoint wrote all files, and about 60 places walked them.
+At 3 million followed files a cleanup took 52 s, a plan for one row 6 to 11 s, and a restart 59 s.
+
+## Resident or faulted in
+
+The last row was built. The figures of the other two are arithmetic, for 10 million files.
+
+| Option | Heap | Trouble |
+| --- | --- | --- |
+| Pages that are read on demand | The cache | A miss is 30 ms under the lock, unless every record brings its files along. A cold lookup gains a round trip, and the state machine could fail. |
+| Resident zstd blocks | About as below | One file costs the decompression of its block. |
+| **Resident columns that are read in place** | About 50 bytes a file | A restart reads 500 MB, in 4,900 requests. |
+
+A file is mostly its UUID and its ETag, so no encoding gets far below 40 bytes. Texts of one length with their slashes in the same places share a template, and keep
+half a byte for each hex digit that differs. Prefix compression would have lost the common ending after the UUID, and needs a file's neighbours to decode it.
+
+## Why packing is a record
+
+I first meant each server to pack by itself, and a checkpoint to reuse what the one before it named. That loses data. A deposed sequencer's late checkpoint can
+lack a page that it packed in another way, and its trim then deletes that page while the new sequencer writes a checkpoint that names it. A check after the write comes too late, and
+writing all pages again in each term is a pass over the table. With `FilesPacked` in the log, every server has the same pages at each instant, and a page that has left never comes back.
+A trim can then delete by any state at or before its checkpoint. The encoding happens off the lock, the policy can change with no feature level, and an old table moves over by ordinary records.
+
+Two checkpoints share their pages, so the older cannot stand in for a damaged one. Hence the twins. Each checkpoint also reads one copy. At 10 million files that takes over a week to meet a given rotten copy.
+
+The lists of files of large runs are pages too. They would have been 20 million numbers in each checkpoint.
+
+## Figures
+
+`tidemark bench files`, followed, with one index. Two servers and a worker shared 4 cores of a busy machine, on a folder. Each is one run, and no answer was wrong.
+The files are hard links, so they share ETags and pack better than real ones. `FileBudgetsTest` has real-looking ones with two indexes, and holds them to 85 bytes.
+
+| Files | 100,000 | 1 million | 10 million |
+| --- | ---: | ---: | ---: |
+| Heap over an empty server's, with caches, MB | 29 | 85 | 721 |
+| Take-in, s | 4.4 | 25 | 431, beside compilers |
+| Takeover, s | 1.4 | 1.4 | 1.3 |
+| Restart of all servers, with their JVMs, s | 4.0 | 5.3 | 6.4 |
+| Plan for one row, median ms | 80 | 89 | 229, then 70 |
+| A server's first plan, s | 1.6 | 10 | 150, then 64 |
+| Cleanup with its checkpoint, median ms | 26 | 38 | 244, then 55 |
+
+The second figures are from one server on the same store, after three changes that the profile suggested. Listing the pages was 38% of a cleanup, and a search of every page for names that no outside file can have about 20%.
+`Path.toUri` asks the disk whether a path is a folder, which was 40% of a plan. In the first plan, a search for 130,000 paths at once matched 6% of all files by their 21-bit hashes.
+
+## What still grows with the table
+
+- A server's first plan of a followed table reads every manifest. Choosing manifests by sequence number would spare that, but would miss files that the table lacks.
+- Compaction, the twins' check and cleanup decode each file that has a vector, so a table in which all have one still pays a pass in each round.
+- The comparison with the source, the hourly search for stray page maps, and settling with no key index go through all files.
+- A decoded file is garbage that used to be a reference. So `filesAt` and `retainedFiles` refuse a table that would not fit the heap unpacked, since their callers may keep what they take.
