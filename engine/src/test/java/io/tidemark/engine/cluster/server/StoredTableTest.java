@@ -13,6 +13,7 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.job.Term;
@@ -71,12 +72,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-7";
+    private static final String NEWEST = "format-8";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
     private static final String TAKEN_FILE = "s3://lake/taken.parquet";
     private static final int STEPS = 6;
+    private static final long DELETED_ID = 1;
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
@@ -86,7 +88,7 @@ class StoredTableTest {
             new ReadCache(scheduler, 1 << 24),
             (url, message, timeout) -> this.server.handle(message),
             new SimpleMeterRegistry(),
-            Settings.DEFAULT);
+            Settings.DEFAULT.with(Map.of("page_files", "2")));
     private final Server server = new Server(node, URL, new ImportPolicy(List.of(), List.of()));
     private final Worker worker = new Worker(node, "worker", 2);
 
@@ -106,15 +108,38 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6", NEWEST})
+    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6", "format-7", NEWEST})
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", NEWEST})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", "format-7", NEWEST})
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
+    }
+
+    @Test
+    void keepsWhatLevel4HasAdded() throws IOException {
+        Properties facts = load("format-8", location -> true);
+        assertThat(server.table(TABLE).files().everyPage()).isNotEmpty();
+        start();
+        ReadOptions first = ReadOptions.LATEST.withAt(Long.parseLong(facts.getProperty("instant0")));
+        List<Object[]> all = ids(0).stream().map(id -> row(id, 0)).toList();
+        TableReader reader = server.reader(TABLE);
+
+        assertThat(rowsOf(reader.lookup("hops", _ -> Condition.equalTo(-1), first), true))
+                .containsExactlyElementsOf(all);
+        assertThat(rowsOf(
+                        reader.lookup(
+                                "covering",
+                                _ -> Condition.equalTo("p1"),
+                                first.withColumns(List.of("id", "price", "seen"))),
+                        true))
+                .containsExactlyElementsOf(all.stream()
+                        .filter(row -> "P1".equals(row[1]))
+                        .map(row -> new Object[] {row[0], row[2], row[3]})
+                        .toList());
     }
 
     @Test
@@ -152,22 +177,25 @@ class StoredTableTest {
                     .containsExactlyElementsOf(server.table(TABLE).snapshots().keySet());
         }
         for (int step = 0; step < STEPS; step++) {
-            assertAnswers(step, Long.parseLong(facts.getProperty("instant" + step)));
+            assertAnswers(step, Long.parseLong(facts.getProperty("instant" + step)), false);
         }
         assertThat(commit("step0", facts.getProperty("part"))).isEqualTo(Long.parseLong(facts.getProperty("instant0")));
 
-        assertAnswers(STEPS, commit("late", facts.getProperty("part")));
+        assertAnswers(STEPS, commit("late", facts.getProperty("part")), facts.containsKey("deletion"));
         server.execute(TABLE, new Compact(true));
         server.execute(TABLE, new Clean(0L, true));
-        assertAnswers(STEPS, server.table(TABLE).instant());
+        assertAnswers(STEPS, server.table(TABLE).instant(), facts.containsKey("deletion"));
     }
 
-    private void assertAnswers(int step, long instant) {
+    private void assertAnswers(int step, long instant, boolean afterDeletion) {
         Map<Long, Object[]> expected = new TreeMap<>();
         for (int earlier = 0; earlier <= step; earlier++) {
             for (long id : ids(earlier)) {
                 expected.put(id, deletes(earlier) ? null : row(id, earlier));
             }
+        }
+        if (afterDeletion) {
+            expected.put(DELETED_ID, null);
         }
         List<Object[]> live =
                 expected.values().stream().filter(Objects::nonNull).toList();
@@ -231,7 +259,9 @@ class StoredTableTest {
         for (int step = 0; step < STEPS; step++) {
             facts.setProperty("instant" + step, Long.toString(commit("step" + step, upload(step))));
             if (step == 1) {
-                List.of("id", "postcode").forEach(this::build);
+                List.of("id", "postcode").forEach(column -> build(column, column));
+                build("hops", "hops[]");
+                build("covering", "lower(postcode)", "price", "seen");
             } else if (step == 3) {
                 server.execute(TABLE, new Compact(true));
             } else if (step == 4) {
@@ -239,6 +269,10 @@ class StoredTableTest {
             }
         }
 
+        long deletion = server.execute(
+                TABLE, DeleteWhere.of(server.table(TABLE), "deletion", "id", _ -> Condition.equalTo(DELETED_ID)));
+        facts.setProperty("deletion", Long.toString(deletion));
+        await().until(() -> server.table(TABLE).files().everyPage().findAny().isPresent());
         facts.setProperty("ids", snapshotIds().toString());
         facts.setProperty("part", upload(STEPS));
         TableLog log = new TableLog(store, server.table(TABLE).id());
@@ -267,9 +301,9 @@ class StoredTableTest {
                 .toList();
     }
 
-    private void build(String column) {
-        server.execute(TABLE, new CreateIndex(new IndexPlanned(column, column, List.of(column), null, 0)));
-        await().until(() -> server.table(TABLE).index(column).ready());
+    private void build(String name, String term, String... included) {
+        server.execute(TABLE, new CreateIndex(new IndexPlanned(name, name, List.of(term), null, 0, List.of(included))));
+        await().until(() -> server.table(TABLE).index(name).ready());
     }
 
     private String upload(int step) {
