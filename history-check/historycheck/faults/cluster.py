@@ -15,6 +15,7 @@ from ..record import HELD_LEVEL, Json
 from .clock import Clock
 from .disk import Disk
 from .link import Link
+from .lost_time import LostTime
 from .minio import BUCKET, minio
 from .network import STORE, Network
 from .node import Node
@@ -63,6 +64,7 @@ class Cluster:
         self._first = first
         self._folder = folder
         self._faketime = faketime
+        self.stops_clocks = False
         self._overrides = [f"--set={setting}" for setting in settings]
         self._ports = free_ports()
         self._cleanup = contextlib.ExitStack()
@@ -134,6 +136,9 @@ class Cluster:
         if self._faketime:
             node.clock = Clock(self._faketime, self._folder / f"{name}.clock")
             node.environment |= node.clock.environment
+        if self.stops_clocks:
+            node.lost_time = LostTime(self._folder / f"{name}.lost")
+            node.environment |= node.lost_time.environment
         if self._minio_port:
             node.store_link, endpoint = await self._link(STORE if self.network else _LOOPBACK, self._minio_port)
             node.environment |= {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}

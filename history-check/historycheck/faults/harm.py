@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import signal
+import time
 from collections.abc import AsyncIterator, Iterator
 
 from .cluster import Cluster
@@ -18,7 +19,7 @@ def is_possible(cluster: Cluster, kind: Kind) -> bool:
     node = cluster.servers[0]
     lacks_link = (kind.store_link and not node.store_link) or (kind.peer_link and not node.peer_link)
     lacks_network = (kind.packets or kind.process == "power") and not cluster.network
-    lacks_clock = kind.moves_clock and not node.clock
+    lacks_clock = (kind.moves_clock and not node.clock) or (kind.stops_clocks and not node.lost_time)
     return not lacks_link and not lacks_network and not lacks_clock
 
 
@@ -34,9 +35,12 @@ async def harm(cluster: Cluster, kind: Kind, victims: list[Node]) -> AsyncIterat
             await asyncio.sleep(0.3)  # so that the link holds requests that outlive their sender
         if kind.process:
             _stop(cluster, kind, victims)
+        stopped = time.monotonic()
         yield
     if kind.process == "freeze":
         for node in victims:
+            if kind.stops_clocks and node.lost_time:
+                node.lost_time.add(time.monotonic() - stopped)
             node.send(signal.SIGCONT)
     elif kind.process:
         await _restart(cluster, kind, victims)

@@ -15,6 +15,7 @@ class Kind:
     peer_link: Mode | None = None
     packets: Literal["peers", "one-way", "peers-and-store", "everyone"] | None = None
     moves_clock: bool = False
+    stops_clocks: bool = False
 
 
 KINDS = {
@@ -43,6 +44,7 @@ KINDS = {
     "partition-from-store": Kind("half", packets="peers-and-store"),
     "partition-from-everyone": Kind(packets="everyone"),
     "clock-jump": Kind(moves_clock=True),
+    "suspend": Kind(process="freeze", stops_clocks=True),
     "power-cut": Kind(process="power"),
     "power-cut-all": Kind("all", process="power"),
     "lose-node": Kind(process="power", disk="empty"),

@@ -82,10 +82,12 @@ class Nemesis:
                 ahead = self._move_clock(victims[0]) if kind.moves_clock else 0
                 async with harm(self._cluster, kind, victims):
                     await asyncio.sleep(min(seconds, max(1, self._until - start)))
+                if kind.stops_clocks and victims[0].lost_time:
+                    ahead = -victims[0].lost_time.seconds
             urls = [node.peer_url for node in victims]
             add_fault(self._folder, Fault(name, start, now(), urls, ahead, delays_clients=kind.packets == "everyone"))
 
-    def _move_clock(self, node: Node) -> int:
+    def _move_clock(self, node: Node) -> float:
         """It stays wrong through the faults that follow."""
         assert node.clock
         ahead = self._random.choice(_CLOCK_SECONDS)

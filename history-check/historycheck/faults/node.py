@@ -10,6 +10,7 @@ from pathlib import Path
 from .clock import Clock
 from .disk import Disk
 from .link import Link
+from .lost_time import LostTime
 
 
 @dataclass(eq=False)
@@ -28,6 +29,7 @@ class Node:
     store_link: Link | None = None
     disk: Disk | None = None
     clock: Clock | None = None
+    lost_time: LostTime | None = None
     _process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:

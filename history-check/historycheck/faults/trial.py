@@ -19,6 +19,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, this.cancel)
     first = options.upgrade_from or options.program
     cluster = Cluster(options.program, first, folder / "cluster", options.separate, options.faketime, options.set)
+    cluster.stops_clocks = options.stop_clocks
     async with cluster.running(options.store, options.servers, options.workers):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
