@@ -79,6 +79,23 @@ class FailoverTest {
     }
 
     @Test
+    void aReadLeavesAServerThatFreezesInTheMiddleOfItsRows() throws IOException {
+        String start = ROWS_START + "{\"a\":1},";
+        FakeServer frozen = server(FakeServer.freezeAfter(start));
+        frozen.health = FakeServer.freezeAfter("{");
+        Table table = table(
+                frozen.url(),
+                server(reply(200, start + "{\"a\":2}],\"stats\":{}}")).url());
+        long startNanos = System.nanoTime();
+        for (int turn = 0; turn < 2; turn++) {
+            assertThat(table.scan().toList()).containsExactly(new Object[] {1L}, new Object[] {2L});
+        }
+        assertThat(frozen.bodies).hasSize(1);
+        // A server that has no rival gets 10 s.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
+    }
+
+    @Test
     void aSlowRequestOnALiveServerIsNotSentTwice() throws IOException {
         HttpHandler slow = exchange -> {
             LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());

@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A server on loopback that is healthy, and otherwise does what a test says. */
 final class FakeServer implements AutoCloseable {
@@ -28,6 +29,8 @@ final class FakeServer implements AutoCloseable {
 
     volatile HttpHandler runningCalls = error(ErrorCode.NOT_FOUND);
 
+    volatile HttpHandler health = reply(200, "{}");
+
     private final AtomicInteger specs = new AtomicInteger();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer server;
@@ -35,7 +38,7 @@ final class FakeServer implements AutoCloseable {
     /** Each request gets the next step, and the last step repeats. */
     FakeServer(HttpHandler... steps) throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/health", reply(200, "{}"));
+        server.createContext("/health", exchange -> health.handle(exchange));
         server.createContext("/v1/calls", exchange -> runningCalls.handle(exchange));
         server.createContext("/v1/tables/t/spec", exchange -> {
             int look = specs.incrementAndGet();
@@ -71,6 +74,16 @@ final class FakeServer implements AutoCloseable {
         return exchange -> {
             send(exchange, 200, start);
             throw new IOException("cut");
+        };
+    }
+
+    /** Sends the start of a reply, and nothing more until the server is closed. */
+    static HttpHandler freezeAfter(String start) {
+        return exchange -> {
+            send(exchange, 200, start);
+            while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+            }
         };
     }
 
