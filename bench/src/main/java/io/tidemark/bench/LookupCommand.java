@@ -25,7 +25,8 @@ final class LookupCommand extends ScenarioCommand {
     @Option(
             names = "--windows",
             split = ",",
-            description = "What to time, in turn: mixed (the default), keys, postcodes, uniform, freeze, kill, cold.")
+            description =
+                    "What to time, in turn: mixed (the default), keys, postcodes, uniform, hot, batches, overload, freeze, kill, cold.")
     List<LookupWindow> windows = List.of(LookupWindow.MIXED);
 
     @Override

@@ -24,9 +24,9 @@ final class PanelMutations {
                     new Edit("LogEnd", "leased == panel.seats().size()", "leased > 0")),
             new Mutation(
                     "sequencer-asked",
-                    "A read hears from the process that wrote the last fence",
-                    "Believe any process at its address",
-                    new Edit("LogEnd", "sequencer.end().epoch() != leader.epoch()", "false")),
+                    "A read reaches the last slot that the sequencer has published",
+                    "Go by the panel alone",
+                    new Edit("LogEnd", "heard.get(leader.url())", "heard.get(tableId)")),
             new Mutation(
                     "new-panel-reads-store",
                     "A table is read from the store once under each new panel",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.lookup.Condition;
@@ -15,6 +16,7 @@ import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +94,27 @@ class PanelTest {
     }
 
     @Test
+    void aNewPanelDoesNotVouchForWhatCameBeforeIt() {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            old.process().pauseFor(FAULT);
+            Machine newcomer = story.cluster.addServer();
+            cut(story, old.name(), newcomer.name());
+            writeThrough(story, newcomer);
+            newcomer.crash();
+            restartWorkers(story);
+            story.client.process().sleep(Duration.ofMinutes(1));
+            // Reads of another table get the new panel its leases.
+            story.client.through(old);
+            story.client.ask(
+                    "create",
+                    (server, _) -> server.createTable(new TableDefinition("other", Story.TAGGED, Retention.DEFAULT)));
+            IntStream.range(0, 200).forEach(_ -> story.client.ask("table", (server, _) -> server.table("other")));
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test
     void aRestartedPanelistDoesNotVouchForWhatItHasForgotten() {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
@@ -106,12 +129,7 @@ class PanelTest {
             Machine newcomer = story.cluster.addServer();
             cut(story, old.name(), newcomer.name());
             writeThrough(story, newcomer);
-            story.cluster.machines().stream()
-                    .filter(node -> node.name().startsWith("worker"))
-                    .forEach(worker -> {
-                        worker.crash();
-                        worker.restart();
-                    });
+            restartWorkers(story);
             IntStream.range(0, 20)
                     .forEach(_ ->
                             assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new"));
@@ -169,6 +187,15 @@ class PanelTest {
                 script.accept(story);
             });
         }
+    }
+
+    private static void restartWorkers(Story story) {
+        story.cluster.machines().stream()
+                .filter(node -> node.name().startsWith("worker"))
+                .forEach(worker -> {
+                    worker.crash();
+                    worker.restart();
+                });
     }
 
     private static void writeThrough(Story story, Machine server) {
