@@ -23,10 +23,7 @@ final class Admission {
 
     private static final Duration CUT_AFTER = Duration.ofSeconds(1);
 
-    /** A refusal costs as much as a lookup, and its client repeats it at once. One that waits costs nothing. */
-    static final int MOST_WAITING_LOOKUPS = 1536;
-
-    private record Places(Semaphore free, Semaphore queue, Set<Ticket> holders) {}
+    private record Places(Semaphore free, Set<Ticket> holders) {}
 
     private final Map<Lane, Places> lanes = new EnumMap<>(Lane.class);
     private final MemoryBudget memory;
@@ -34,12 +31,7 @@ final class Admission {
     Admission(long heapBytes) {
         memory = new MemoryBudget(heapBytes);
         for (Lane lane : Lane.values()) {
-            lanes.put(
-                    lane,
-                    new Places(
-                            new Semaphore(lane.maxConcurrent(), true),
-                            new Semaphore(lane == Lane.LOOKUP ? MOST_WAITING_LOOKUPS : 0),
-                            ConcurrentHashMap.newKeySet()));
+            lanes.put(lane, new Places(new Semaphore(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }
     }
 
@@ -47,7 +39,9 @@ final class Admission {
     Ticket admit(Lane lane, String path, Runnable cut) {
         Places places = Objects.requireNonNull(lanes.get(lane));
         try {
-            if (!takePlace(places)) {
+            if (!places.free().tryAcquire()
+                    && !(cutSlowest(places.holders())
+                            && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS))) {
                 throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
             }
         } catch (InterruptedException e) {
@@ -56,19 +50,6 @@ final class Admission {
         Ticket ticket = new Ticket(lane, lane.poolOfBody(path), places, cut);
         places.holders().add(ticket);
         return ticket;
-    }
-
-    private static boolean takePlace(Places places) throws InterruptedException {
-        if (places.free().tryAcquire(0, TimeUnit.NANOSECONDS)) {
-            return true;
-        }
-        boolean queued = places.queue().tryAcquire();
-        try {
-            return (cutSlowest(places.holders()) || queued)
-                    && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-        } finally {
-            places.queue().release(queued ? 1 : 0);
-        }
     }
 
     /** The request that has waited longest for its client, if any has for this long. */
