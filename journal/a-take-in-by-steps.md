@@ -12,6 +12,9 @@ Two other things grew with the files under the lock. Debt is now a set of ranges
 | Stage them in the ledger, marked as pending | 24 bytes a file in the heap and in every checkpoint for a day |
 | **Write them as a run of the archive beforehand** | Each later commit of files reads a page of that run. So it is only for over 8,192 files. |
 
+With 250,000 files and eight indexes, the last record held the lock for 6 ms, where the one record had held it for 2 s. A small writer's longest commit still took 0.6 to 1.1 s in five runs on 4 cores.
+I took that for the lock, but the one run with a log of the collector showed an allocation stall of 0.86 s in the server's 3 GiB.
+
 **Going on after a crash.** A repeated `follow` makes a new table, since the first never got its name. I wanted it to adopt the first, but then one copy of the request could drop the table
 that another had just named. So it copies the first one's pages, each only if it lists exactly the same entries. In one run on 300,000 files, all servers were killed at 90%, and 142 of 147 pages were kept.
 It still took 11 s, against 11 s before the kill: 4 s went to the restart, and on a folder the listing costs about as much as the footers.
