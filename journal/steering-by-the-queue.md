@@ -50,3 +50,30 @@ Each multiplies its limit by the exponential of the change. The server so needs 
 | The same as a followed table's lake | +14% | 93% |
 | 30 ms away with S3's spread, 4 cores | +10% | 89% |
 | The same with no queue | | 97% |
+
+## On real processes
+
+The main job on 200 million rows, with 16 cores for the nodes and 8 for MinIO. Each variant is one run, of a cluster's first builds and its second. The switches were throw-away ones.
+
+| Variant | Both builds, s | Median write of parts, idle / building, ms |
+| --- | --- | --- |
+| No ingest | 7.7; 6.1 | |
+| The limit, and no pauses | 10.1; 6.0 | 35 / 51 |
+| Pauses, and no limit | 10.5; 7.4 | 34 / 40 |
+| Both, as the machine's first run | 15.7; 9.0 | 29 / 42 |
+
+So the pauses stay, though they cost about a fifth. Most of the rise with none is the writer's own computing. These runs are too short to show what the limit gains on a MinIO of that size.
+
+The first builds took up to 55 core-seconds more than quiet ones. I had blamed the compiler, but a profile of a smaller run showed settling. As soon as the key's index had its entries, a round read all of it, outside the slots, while the other build was still merging.
+That round now waits for such a build, unless the tail is long. I did not time this change alone. With it, and with one pass for both builds, the import and the builds took 11.5, 12.4 and 12.5 s, and 35.2 s in one run of 0.4.0 between them.
+The goal was 12 s. Warm, quiet builds take 6.1 s, pauses make that 7.4, and the import adds 1.2. The other 3 to 4 s come with young processes.
+
+## What is left of the rise
+
+[The manual](../docs/performance/ingest.md) has the runs. All six rises are under 20%, and only the followed table's interval ends there. At 2,000 writes a side an interval is 20 to 40 points wide, so showing a rise of 10% takes runs several times as long.
+
+- On MinIO, 9 of the 22 slowest narrow writes fell in the first two of 30 builds, and 18 were by writers that only name a file. Those give no notice, so no pause shields their upload.
+- Their median rose by only 2 ms with narrow rows, but by 9 ms with wide ones, where writers and nodes shared two cores. Allowing pings less than 12% is the next thing to try there.
+- The first run of a followed table gave +133%, with a control of -65%. The benchmark's own expiry deleted files while it held its writers' lock, and one commit in a hundred merged all manifests. With both in small steps the idle p99 fell from 760 to 140 ms, on another machine.
+
+The failover check has not been run on this design, and neither has any cluster of separate machines. Each worker always has one request for each lane, so a hundred of them can still crowd a small store.
