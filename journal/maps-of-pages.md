@@ -50,6 +50,9 @@ It is three rounds in turn: the index's block, the footer and the map, and some 
 | Up to three, every 36 ms | 161 | 255 | 46 |
 | Always two | 131 | 234 | 63 |
 
+With `--store-delay`, 60 first lookups in each writer's files had a p50 of 202 to 216 ms and a p99 of 315 to 352. They took 31 to 34 requests and 1.7 to 2.8 MB at the median, and at most 4.2 MB with hedges and background reads.
+A file in zstd took 14 MB at the median, and 23 at most.
+
 So a p99 of 250 ms takes half as many requests again. I built the third line. On an idle server it took p50 from 194 to 177 and p90 from 285 to 225. But S3 limits requests, and in `bench customer` on 36 files, with that limit scaled to the run, the p50 of keys rose from 362 ms to 965.
 That is one run each. It was dropped, and has no commit.
 
