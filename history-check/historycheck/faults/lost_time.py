@@ -1,4 +1,4 @@
-"""Stops both clocks of a frozen process, as when its virtual machine is suspended. Under libfaketime that hangs a JVM."""
+"""Stops both clocks of a frozen process, as when its machine is suspended. Under libfaketime that hangs a JVM."""
 
 import struct
 import subprocess
