@@ -269,8 +269,10 @@ public final class Sequencer implements AutoCloseable {
             return false;
         }
         longestWriteMillis = Math.max(longestWriteMillis, stalledFor().toMillis());
+        // Commands answer from the head, and their callers then read on other servers.
+        timeline.tellOthers(next, bytes);
         head = next;
-        timeline.publish(head, bytes);
+        timeline.publish(head);
         return true;
     }
 

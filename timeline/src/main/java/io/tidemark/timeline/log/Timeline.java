@@ -216,12 +216,11 @@ public final class Timeline {
     }
 
     /** For this server's sequencer. Other servers ask only the sequencer that they know, so a change of it is announced. */
-    void publish(Head durable, byte[] batch) {
+    void tellOthers(Head durable, byte[] batch) {
         if (durable.state().leader().epoch() != head.state().leader().epoch()) {
             announce(durable.slot()).run();
         }
         herald.published(durable, batch);
-        publish(durable);
     }
 
     /** What a reader finds in the store may not be published yet, and no later read may go back on it. */
@@ -229,7 +228,7 @@ public final class Timeline {
         return slot > head.slot() ? herald.announce(slot) : () -> {};
     }
 
-    private Head publish(Head durable) {
+    Head publish(Head durable) {
         synchronized (this) {
             if (durable.slot() <= head.slot()) {
                 return head;

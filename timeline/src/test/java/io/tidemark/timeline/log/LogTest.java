@@ -65,6 +65,23 @@ class LogTest {
     }
 
     @Test
+    void otherServersCanLearnOfABatchBeforeAnyCommandSeesIt() {
+        AtomicReference<Sequencer> sequencer = new AtomicReference<>();
+        List<Long> seenBeforeTelling = new ArrayList<>();
+        Timeline timeline = new Timeline(new TableLog(store, "t1"), scheduler, _ -> {}, new Timeline.Herald() {
+            @Override
+            public void published(Head head, byte[] batch) {
+                if (sequencer.get() instanceof Sequencer leading) {
+                    seenBeforeTelling.add(leading.state().instant());
+                }
+            }
+        });
+        sequencer.set(Sequencer.takeOver(timeline, scheduler, timeline.fresh(), "server"));
+        long instant = record(sequencer.get(), commit("a"));
+        assertThat(seenBeforeTelling).containsExactly(instant - 1);
+    }
+
+    @Test
     void aLargeCommitTakesItsTurnInASlotOfItsOwnAndUsesUpEachFile() {
         Sequencer sequencer = lead(store);
         List<String> files =
