@@ -79,7 +79,11 @@ public final class Cluster {
     }
 
     public Machine addServer() {
-        servers.add(new Machine(this, "server-" + servers.size(), 0, Oddity.NONE));
+        return addServer(Oddity.NONE);
+    }
+
+    public Machine addServer(Oddity oddity) {
+        servers.add(new Machine(this, "server-" + servers.size(), 0, oddity));
         return servers.getLast();
     }
 

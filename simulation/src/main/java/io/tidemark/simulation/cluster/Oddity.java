@@ -14,13 +14,14 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.NearStore;
 import io.tidemark.timeline.log.Smile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** How a worker can be unlike the others, for as long as the run lasts. */
+/** How a node can be unlike the others, for as long as the run lasts. */
 public enum Oddity {
     NONE,
 
@@ -75,6 +76,14 @@ public enum Oddity {
                     return elsewhere.stat(location).isPresent() ? elsewhere : inner;
                 }
             };
+        }
+    },
+
+    /** It takes the store for a near one, as a node on a folder does if only the others have {@code --store-delay}. */
+    NEAR_STORE {
+        @Override
+        ObjectStore viewOf(ObjectStore store) {
+            return new NearStore(store);
         }
     },
 

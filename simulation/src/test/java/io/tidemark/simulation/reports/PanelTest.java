@@ -14,6 +14,8 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.cluster.Oddity;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
@@ -111,6 +113,42 @@ class PanelTest {
                     (server, _) -> server.createTable(new TableDefinition("other", Story.TAGGED, Retention.DEFAULT)));
             IntStream.range(0, 200).forEach(_ -> story.client.ask("table", (server, _) -> server.table("other")));
             assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void aServerThatAsksNoPanelStillTellsItOfATakeover() {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            Machine newcomer = story.cluster.addServer(Oddity.NEAR_STORE);
+            cut(story, old.name(), newcomer.name());
+            writeThrough(story, newcomer);
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test
+    void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer() {
+        tell(3, story -> {
+            Machine sequencer = story.cluster.sequencer();
+            Machine cutOff = followerIn(story);
+            Write write = story.request(story.upload(story.spec(), row(1, "new")));
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.writes() && call.subject().contains("/slots/"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            FAULT);
+            story.meanwhile(writer -> writer.through(sequencer).commit(write));
+            story.await(
+                    "the copy",
+                    () -> story.cluster.oracle().model().instantOf(write).isPresent());
+            story.cluster.faults().cut(cutOff.name(), sequencer.name(), FAULT);
+
+            assertThat(tagsOn(story, cutOff, ReadOptions.LATEST)).containsExactly("new");
+            for (Machine server : story.cluster.servers()) {
+                assertThat(tagsOn(story, server, ReadOptions.LATEST)).containsExactly("new");
+            }
         });
     }
 

@@ -226,10 +226,12 @@ public final class LogEnd {
     private final class ToPanel implements Timeline.Herald {
         @Override
         public Runnable announce(long slot) {
+            Runnable tell = () -> service.announcer.announce(tableId, slot);
+            // The same store may be distant for other servers, which then have a panel.
             if (service.storeIsNear) {
-                return () -> {};
+                return tell;
             }
-            CompletableFuture<?> told = scheduler.start(() -> service.announcer.announce(tableId, slot));
+            CompletableFuture<?> told = scheduler.start(tell);
             return () -> scheduler.await(told);
         }
 
