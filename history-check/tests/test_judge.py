@@ -25,6 +25,7 @@ from sample import (
 )
 
 from historycheck.judge.verdict import Promise
+from historycheck.load.tables import ADDED_TYPES
 from historycheck.record import LEVEL_RELEASED, Fault, Json
 
 LOWER_LIMIT = status("building", 0, 10) | {"max_rows_per_second": 10}
@@ -109,6 +110,16 @@ def fall_after_an_expiry() -> Sample:
     return sample
 
 
+def with_an_index_on_a_list() -> Sample:
+    sample = Sample()
+    sample.calls["plan"].request |= {"columns": ["parcels[].barcode"], "include": ["stamp"]}
+    for call in sample.calls.values():
+        for body in (call.request, call.reply):
+            if "rows" in body and body.get("kind") != "deletes":
+                body["rows"] = [row + [None] * len(ADDED_TYPES) for row in body["rows"]]
+    return sample
+
+
 class JudgeTest(unittest.TestCase):
     def assert_passes(self, sample: Sample) -> None:
         verdict = sample.verdict()
@@ -170,6 +181,22 @@ class JudgeTest(unittest.TestCase):
                 sample.add("later", "clean", {}, {"instant": 4, "oldest_instant": 1})
                 sample.calls["later"].start, sample.calls["later"].end = low.end + 0.1, low.end + 0.2
             self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+
+    def test_one_question_to_an_index_on_a_list_has_one_order(self) -> None:
+        for prefix, judged in (("E", True), ("E1", False)):
+            sample = with_an_index_on_a_list()
+            asked = {"at": 3, "columns": ["stamp"], "order": "index"}
+            sample.calls["old lookup"].request = asked | {"prefix": "E"}
+            sample.calls["stamps"].request = asked | {"prefix": prefix}
+            sample.doctor("stamps", rows(3, *stamps(B1, A1)))
+            self.assertEqual(Promise.ONE_ORDER in sample.verdict().violations, judged)
+
+    def test_a_covered_lookup_of_null_elements_fetches_no_row(self) -> None:
+        for fetches in (0, 1):
+            sample = with_an_index_on_a_list()
+            sample.calls["stamps"].request = {"is_null": True, "at": 3, "columns": ["stamp"]}
+            sample.doctor("stamps", rows(3) | {"stats": {"files_scanned": 0, "data_reads": fetches}})
+            self.assertEqual(Promise.INDEX_ANSWERS in sample.verdict().violations, fetches > 0)
 
     def test_a_purge_runs_only_once(self) -> None:
         for code, reply in ((200, {"instant": 4, "oldest_instant": 2}), (503, {"error": "unavailable"})):

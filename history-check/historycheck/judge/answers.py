@@ -16,6 +16,7 @@ from .model import Model
 from .verdict import Promise, Verdict
 
 _STAMP = ALL_COLUMNS.index("stamp")
+_CONDITIONS = ("equals", "in", "prefix", "from", "to", "is_null")
 
 
 @dataclass
@@ -45,9 +46,12 @@ def judge_answers(
             _judge_use_of_entries(answer, build, definition["key"], verdict)
             answers.append(answer)
     answers.sort(key=lambda answer: answer.instant)
-    # Where a row comes in an index on a list depends on which of its elements match.
-    for order in [None, *(build for build in builds if not any(map(in_list, build.columns)))]:
-        _judge_order([one for one in answers if one.pages[0].kind == "lookup" and one.ordered_by is order], verdict)
+    by_order = defaultdict(list)
+    for answer in answers:
+        if answer.pages[0].kind == "lookup":
+            by_order[_order_of(answer)].append(answer)
+    for alike in by_order.values():
+        _judge_order(alike, verdict)
 
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]
     doubtful = _place_by_first_sighting([commit for commit in commits if commit.in_doubt], answers)
@@ -108,6 +112,13 @@ def _place_by_first_sighting(commits: list[Commit], answers: list[Answer]) -> li
     return [
         (min((sightings.get(row[_STAMP], inf) for row in _written(commit)), default=inf), commit) for commit in commits
     ]
+
+
+def _order_of(answer: Answer) -> tuple[int, str]:
+    """Where a row comes in an index on a list depends on which of its elements match."""
+    build, request = answer.ordered_by, answer.pages[0].request
+    on_list = build and any(map(in_list, build.columns))
+    return id(build), repr([request.get(name) for name in _CONDITIONS]) if on_list else ""
 
 
 def _judge_order(lookups: list[Answer], verdict: Verdict) -> None:

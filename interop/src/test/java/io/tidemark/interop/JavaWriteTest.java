@@ -59,6 +59,8 @@ import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Iceberg's Java client writes. */
 @Tag("slow")
@@ -201,6 +203,29 @@ class JavaWriteTest extends WithJavaCatalog {
         // A statement on the empty table counts as one that read it.
         table.newAppend().appendFile(file(table, 0, "first")).commit();
         TableOperations operations = ((HasTableOperations) table).operations();
+        Transaction insert = insertAsTrino(table);
+        StatisticsFile statistics = insert.table().statisticsFiles().getFirst();
+        TableMetadata base = operations.current();
+        table.newAppend().appendFile(file(table, 2, "other")).commit();
+        operations.commit(base, ((BaseTransaction) insert).currentMetadata());
+        table.updateStatistics().setStatistics(statistics).commit();
+        assertThat(cluster.scan("trino")).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 1", "true, 0", "true, 1"})
+    void theFirstInsertIntoAnEmptyTableCommitsBesideOthers(boolean keyed, int others) {
+        String name = "first_" + keyed + others;
+        Table table = create(name, keyed ? KEYED : Map.of());
+        Transaction insert = insertAsTrino(table);
+        for (int other = 0; other < others; other++) {
+            table.newAppend().appendFile(file(table, 2, "other")).commit();
+        }
+        insert.commitTransaction();
+        assertThat(cluster.scan(name)).hasSize(1 + others).contains(List.of("1", "trino"));
+    }
+
+    private static Transaction insertAsTrino(Table table) {
         Transaction insert = table.newTransaction();
         insert.newAppend()
                 .appendFile(file(table, 1, "trino"))
@@ -211,11 +236,7 @@ class JavaWriteTest extends WithJavaCatalog {
         StatisticsFile statistics =
                 new GenericStatisticsFile(snapshot, table.location() + "/metadata/1.stats", 1, 1, List.of());
         insert.updateStatistics().setStatistics(statistics).commit();
-        TableMetadata base = operations.current();
-        table.newAppend().appendFile(file(table, 2, "other")).commit();
-        operations.commit(base, ((BaseTransaction) insert).currentMetadata());
-        table.updateStatistics().setStatistics(statistics).commit();
-        assertThat(cluster.scan("trino")).hasSize(3);
+        return insert;
     }
 
     @Test
@@ -464,7 +485,6 @@ class JavaWriteTest extends WithJavaCatalog {
         return StockClients.writeFile(table, List.<Object[]>of(new Object[] {id, value}));
     }
 
-    /** What the client would send for an append now. */
     @Test
     void aRefusalByTheCatalogVoidsEarlierCopiesOfItsRequestId() throws Exception {
         List<ColumnDefinition> columns =
@@ -506,6 +526,7 @@ class JavaWriteTest extends WithJavaCatalog {
         }
     }
 
+    /** What the client would send for an append now. */
     private static String appendRequest(Table table, DataFile file) {
         Snapshot snapshot = table.newAppend().appendFile(file).apply();
         TableMetadata base = ((BaseTable) table).operations().current();

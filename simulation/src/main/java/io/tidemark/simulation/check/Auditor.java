@@ -68,10 +68,14 @@ final class Auditor implements TableSource {
 
     /** Checks what the record could have changed, at the latest instant or at a random retained one. */
     void afterRecord(Change change, TableState after) {
+        boolean wasUnreadable = Following.lacksDeletes(state);
         state = after;
-        // Nothing can be read yet. Clients check that.
         if (Following.lacksDeletes(after)) {
+            checkIsUnreadable();
             return;
+        }
+        if (wasUnreadable) {
+            after.indexes().values().forEach(index -> verify(index, after.instant()));
         }
         switch (change) {
             case Committed _ -> audit(after.instant());
@@ -126,6 +130,16 @@ final class Auditor implements TableSource {
 
     private long anyInstant() {
         return dice.nextBoolean() ? state.instant() : dice.nextLong(state.horizon(), state.instant() + 1);
+    }
+
+    private void checkIsUnreadable() {
+        try (var _ = reader.scan(ReadOptions.LATEST)) {
+            throw new Violation("Instant " + state.instant() + " was read without its source's deletes");
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+        }
     }
 
     private void audit(long at) {

@@ -60,8 +60,10 @@ public record Manner(List<ModelTerm> columns, ReadOptions.Order order) {
 
     void check(Question question, Reply reply) {
         boolean oneKey = question.condition() instanceof Condition.In in
-                && in.values().size() == 1
-                && in.values().getFirst().length == question.terms().size();
+                ? in.values().size() == 1
+                        && in.values().getFirst().length == question.terms().size()
+                : question.condition() instanceof Condition.IsNull
+                        && question.terms().size() == 1;
         // Only the row tells which of its elements comes first, unless the entries are few enough to sort by address.
         boolean needsRows = !oneKey && question.terms().stream().anyMatch(ModelTerm::inList);
         Violation.unless(
