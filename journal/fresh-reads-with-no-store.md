@@ -24,6 +24,13 @@ We let it wait 1.5 s, for leases that every panelist holds. A wrong answer then 
 - Reviews every 500 ms and leases kept for ten minutes failed `IdleTableTest`. Reads now ask for reviews, and a lease ends after 45 s with no read.
 - libfaketime hung the JVM once it faked the monotonic clock. The history check preloads a small library of its own.
 
+**Three stale reads that a review found.** Each broke the rule that a panelist hears of a slot before anyone sees it. Random runs had met none, since they lack the cause.
+
+- The sequencer moved its head and then told its panelist. In between, a catch-up with a source could answer from the new head. The simulation never switches threads there, so `LogTest` checks the order.
+- A server on a folder told no panel. But `--store-delay` is an option of one node, and those that have it form a panel. Now every server tells, which costs a folder one `stat` for each fence and for each reading that finds a new slot.
+- A newcomer that could not read the panel's record waited for leases that nothing had ended, and one that found the record lost saw no panel. It now dissolves the panel first, and an empty witness beside each record shows a loss.
+  Reading the record at every renewal would only have shortened the time. If both objects are lost, the members still go on for up to 16 renewals.
+
 **Checks.** 1,300 seeds passed, with stopped clocks and newcomers. Six mutations were caught by seeds 3 to 54. `new-panel-reads-store` was not in 250 seeds, so `PanelTest` has a story for its rule.
 A history of 41,951 calls with 21 suspensions, 21 cuts and 20 outages of the store kept every promise. Its first faults came before the level rose.
 

@@ -123,6 +123,15 @@ public final class Cluster {
         objects.put(location, bytes);
     }
 
+    public void harmFirstIn(String folder, boolean lose) {
+        String first = objects.list(folder, 1).getFirst().location();
+        if (lose) {
+            objects.delete(List.of(first));
+        } else {
+            objects.put(first, new byte[1]);
+        }
+    }
+
     public boolean stores(String location) {
         return objects.stat(location).isPresent();
     }

@@ -127,6 +127,25 @@ class PanelTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewcomerEndsAPanelWhoseRecordIsUnreadableBeforeItCommits(boolean lost) {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            story.cluster.harmFirstIn("catalog/@panel/", lost);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.writes() && call.subject().contains("@panel"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            FAULT);
+            Machine newcomer = story.cluster.addServer();
+            cut(story, old.name(), newcomer.name());
+            writeThrough(story, newcomer);
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
     @Test
     void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer() {
         tell(3, story -> {

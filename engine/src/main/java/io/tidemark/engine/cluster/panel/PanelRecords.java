@@ -11,6 +11,8 @@ import java.util.List;
 final class PanelRecords {
     private static final String FOLDER = "catalog/@panel/";
     private static final Envelope FORM = new Envelope("TMPN", 1);
+    /** Shows a server that starts that there is a panel, even if its record is lost. */
+    private static final String WITNESS = ".witness";
     /** Names count down, so the latest is listed first. */
     private static final long FIRST_NAME = 9_999_999_999_999L;
 
@@ -29,9 +31,7 @@ final class PanelRecords {
     /** One that was the latest at some time during the call. */
     Panel latest() {
         if (!listed) {
-            store.list(FOLDER, 1)
-                    .forEach(last -> learn(
-                            read(FIRST_NAME - Long.parseLong(last.location().substring(FOLDER.length())))));
+            store.list(FOLDER, 1).forEach(last -> learn(read(generationAt(last.location()))));
             listed = true;
         }
         Panel panel = known;
@@ -48,9 +48,12 @@ final class PanelRecords {
     /** Does nothing if its generation is taken. */
     void propose(Panel panel) {
         store.putIfAbsent(locationOf(panel.generation()), FORM.seal(Smile.write(panel)));
+        if (!panel.seats().isEmpty()) {
+            store.putIfAbsent(locationOf(panel.generation()) + WITNESS, FORM.seal(new byte[0]));
+        }
     }
 
-    /** One that cannot be read counts as dissolved, and its members give it up when they see that. */
+    /** One that cannot be read is dissolved, since its members cannot be told of anything. */
     Panel read(long generation) {
         String location = locationOf(generation);
         try {
@@ -59,12 +62,18 @@ final class PanelRecords {
             body.get(plain);
             return Smile.read(plain, Panel.class);
         } catch (DamagedObjectException unreadable) {
-            return new Panel(generation, List.of(), List.of());
+            Panel unknown = new Panel(generation, List.of(), List.of());
+            propose(unknown.dissolved());
+            return unknown;
         }
     }
 
     private static String locationOf(long generation) {
         return FOLDER + (FIRST_NAME - generation);
+    }
+
+    private static long generationAt(String location) {
+        return FIRST_NAME - Long.parseLong(location.substring(FOLDER.length()).replace(WITNESS, ""));
     }
 
     private synchronized Panel learn(Panel panel) {
