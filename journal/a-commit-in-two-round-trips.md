@@ -27,18 +27,18 @@ A commit waits for the slowest of its reads. Its first twelve small ones now go 
 
 ## What each change gained
 
-`bench write --store-delay --table wide --rows 10000 --rows-per-commit 300`, on a folder in memory. The writers and both nodes shared three cores of a busy machine. Each cell is one run, of 262 writes of parts or 132 of files, so the p99 is only a hint.
+`bench write --store-delay --table wide --rows 10000 --rows-per-commit 300`, on a folder in memory. The writers and both nodes shared three cores of a busy machine. Each cell is one run, of 196 to 262 writes of parts or 132 of files, so the p99 is only a hint.
 
 | Write p50 / p99, ms | Of parts | Naming a file |
 | --- | --- | --- |
 | Before | 234 / 448 | 577 / 818 |
 | With the copy | 193 / 374 | 515 / 923 |
 | And reads sent twice | 168 / 386 | 493 / 875 |
-| And the log's end learned from other nodes | Not run | 245 / 433 |
+| And the log's end learned from other nodes | 168 / 367 | 245 / 433 |
 
 The commit of a file of 9,000 wide rows took 254 ms, in 27 writes. Its writer took another 380 ms to make the file.
 
-A flood of 200 writers gave 307 commits a second before, over 15,000 commits, and 402 after, over 6,000. Those runs differ in length and began cold, so they do not show the rate of 600 on a server of its own.
+A flood of 200 writers gave 295 commits a second before and 402 after, over 6,000 commits. Both runs began cold on those shared cores, so they do not show the rate of 600 on a server of its own.
 
 **What is left.** Parts miss 150 ms by the read that shows them stored. A named file takes five round trips on S3: its footer, its keys, their put, the look at that, and the log. An Iceberg append takes twelve before its reply's load, of which two find the log's end if no other node answers.
 Its manifests take two, and the copy of its file three, since the copy's footer is read again.
