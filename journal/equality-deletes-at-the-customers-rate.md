@@ -42,6 +42,8 @@ The delete log, its merges and folding needed no change. What did:
 - **Readers do not read the key.** On our own tables the record key is fetched with the row. A source may drop or retype its key column, and a row in doubt is nearly always dead, so here the check reads the key alone, before any wide row.
 - **Hot keys.** A followed table's key need not be unique, so a lookup cannot stop at the newest version. But a row whose doubt names the sought key either has that key and is dead, or has another and is not wanted.
   That fails only if two sought keys share a hash, which the mutation `follow-sought-keys` shows. Each write of a hot key also hit all its dead versions again, so the follower remembers how far its last delete reached.
+  At first it remembered that by the key's digest alone. When a source went on to delete by another indexed column, a value that had been hot in the first one was taken for dead, and its row stayed.
+  Reading the code found it. Some 80 random histories against a model had not, since none had hash indexes on two keys. What is remembered now names its columns.
 - **Covering indexes** promise no read of a data file, and do not hold the source's key. A table with one still confirms each hit at once.
 
 ## The take-in read the keys, and the build read them again

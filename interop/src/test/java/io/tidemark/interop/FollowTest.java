@@ -223,6 +223,26 @@ class FollowTest {
         assertThat(cluster.scan(name)).containsExactly(List.of("Leeds"));
     }
 
+    @Test
+    void aValueThatWasDeletedFromOneColumnIsAlsoDeletedFromTheNextKey() throws Exception {
+        source = lake.createTable(TableIdentifier.of("db", name), SCHEMA);
+        files = new SourceFiles(source);
+        DataFile data = files.data(IntStream.range(0, 1000)
+                .mapToObj(id -> new Object[] {id, id < 2 ? "hot" : "c" + id, id == 2 ? "hot" : "r" + id})
+                .toList());
+        source.newAppend().appendFile(data).commit();
+        var table = cluster.client.follow(name, "rest", "db." + name, null);
+        int live = 999;
+        for (String key : List.of("code", "region")) {
+            table.createIndex(IndexDefinition.of(key, key).layout(Layout.HASH)).awaitReady();
+            source.newRowDelta()
+                    .addDeletes(files.equalityDeletes(data, List.of(key), List.<Object[]>of(new Object[] {"hot"})))
+                    .commit();
+            assertThat(cluster.scan(name).size()).as(key).isEqualTo(--live);
+            cluster.command("clean", name);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void equalityDeletesMayNameAStructsFieldEvenOneThatIsDropped(boolean indexed) {

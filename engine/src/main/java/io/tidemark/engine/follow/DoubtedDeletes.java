@@ -27,8 +27,8 @@ public final class DoubtedDeletes {
     private static final Set<Type> STABLE_TYPES =
             Set.of(Type.Primitive.STRING, Type.Primitive.LONG, Type.Primitive.UUID, Type.Primitive.BINARY);
 
-    /** A key's rows are dead in those files below an id to which a delete file applies. */
-    private record Reach(SourceFile deletes, long fileIds) {}
+    /** A key's rows are dead in those files below an id to which a delete file applies. A digest does not tell its columns. */
+    private record Reach(List<Column> columns, SourceFile deletes, long fileIds) {}
 
     /** Each write of a hot key hits all its dead versions again. */
     private final FifoMap<KeyDigest, Reach> hotKeys = new FifoMap<>(MOST_HOT_KEYS);
@@ -81,11 +81,11 @@ public final class DoubtedDeletes {
                     continue;
                 }
                 KeyDigest key = keys.digest(row);
-                if (!isDead(key, target, rule)) {
+                if (!isDead(found.columns(), key, target, rule)) {
                     log.add(Address.of(hit.fileId(), hit.position()), firstInstant + deletion.step(), key);
                 }
                 if (!met.add(key)) {
-                    unrecorded.put(key, new Reach(deletion.file(), fileIds));
+                    unrecorded.put(key, new Reach(found.columns(), deletion.file(), fileIds));
                 }
                 row = keys.endOfDigest(row);
             }
@@ -101,8 +101,9 @@ public final class DoubtedDeletes {
     }
 
     /** A row lives again only under a new file id. */
-    private boolean isDead(KeyDigest key, Target target, DeleteRule rule) {
+    private boolean isDead(List<Column> columns, KeyDigest key, Target target, DeleteRule rule) {
         return hotKeys.get(key) instanceof Reach earlier
+                && earlier.columns.equals(columns)
                 && target.file().id() < earlier.fileIds
                 && rule.applies(earlier.deletes, target.file().source().location(), target.provenance());
     }
