@@ -29,3 +29,8 @@ Each share of a census replays the whole log, which is 12 times at 240,000 files
 With 30 ms added to each request, a small table first started in 3.2 to 3.6 s, against Iceberg's 2.1 to 2.4. I blamed the checkpoint, and took about seven round trips out of reading it. The figure did not move.
 The tasks' times showed that most of the gap came before them: on a folder the look asked for 15 new commits one by one. The benchmark had also been hiding the first look, which the server remembered from the turn before.
 Now the look asks side by side, the first look reads the commits after a checkpoint side by side, and the benchmark starts cold.
+
+## Paths in the log
+
+Hand-written logs on MinIO showed two paths that we read otherwise than a URI means them. `//other/a` lost its bucket, so the file of that name in the table's own bucket was read. `x//a` and `./x/a` went to S3 as written, or were refused.
+Iceberg's S3 client keeps a doubled slash, but Delta's readers go through Hadoop's paths, which drop it. A log's path is now normalized before it meets the allowed places.

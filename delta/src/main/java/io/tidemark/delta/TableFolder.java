@@ -40,14 +40,15 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
                         : place + path);
     }
 
-    /** Takes a path as the log has it. */
+    /** Takes a path as the log has it. Spark ignores its doubled slashes, even on S3. */
     String locate(URI path) {
-        String plain = Objects.requireNonNull(path.getPath(), () -> path + " is not a path");
+        String plain = Objects.requireNonNull(path.normalize().getPath(), () -> path + " is not a path");
         if (!isAbsolute(path)) {
             return below(plain);
         }
         if (path.getScheme() == null) {
-            return policy.check(Locations.isFileUri(place) ? plain : "s3://" + Locations.bucketOf(place) + plain);
+            String bucket = Objects.requireNonNullElse(path.getAuthority(), Locations.bucketOf(place));
+            return policy.check(Locations.isFileUri(place) ? "file:" + path : "s3://" + bucket + plain);
         }
         return policy.check(
                 path.getScheme().equals("file")

@@ -123,6 +123,18 @@ class DeltaFollowingTest {
     }
 
     @Test
+    void aPathMeansTheFileThatSparkReads() {
+        TableFolder folder = new TableFolder(PLACE, policy.forSources(_ -> false), store, scheduler, cache);
+        for (String path : List.of("x//a", "./x/a", "s3a://lake//parcels/x/a", "//lake/parcels/x/a", "/parcels/x/a")) {
+            assertThat(folder.locate(URI.create(path))).isEqualTo(PLACE + "x/a");
+        }
+        for (String path : List.of("//other/parcels/a", "../a", "x/%2E%2E/a")) {
+            assertThatThrownBy(() -> folder.locate(URI.create(path)), "%s", path)
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+        }
+    }
+
+    @Test
     void partsAndSharesEachHoldEveryFileOnce() {
         commit(IntStream.range(0, 12_000).mapToObj(i -> action("add", "f" + i)).toArray(String[]::new));
         commit(action("remove", "f7"), action("remove", "a"), action("add", "a", 1));
