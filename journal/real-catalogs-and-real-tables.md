@@ -18,3 +18,8 @@ It has no Kerberos or TLS, and gives way to Iceberg's client if that is on the c
 The client that polls asks for none, or the catalog would mint a token twice a second. A pattern for `--allow` would have served S3 Tables alone, and would have opened those buckets to imports too.
 
 **Doubled slashes** were refused because a proxy may merge them, which gives one object two names. A followed file keeps its spelling, and must be allowed under both. Imports still refuse it, since a file must not commit twice.
+
+## A place that is no longer named
+
+After a table changed its `write.data.path`, nodes that had not yet read the old path found no table that named it, and called that `unavailable`. Workers tried again for good, and readers were told only that the table was behind.
+That is now `invalid`, with the advice to allow the place, and an old path inside the table's location stays readable. Letting the stored note allow the place would need no restart, but then a catalog could never take a place back.

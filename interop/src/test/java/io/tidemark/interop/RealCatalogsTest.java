@@ -22,6 +22,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.apache.hadoop.hive.metastore.api.GetTableResult;
 import org.apache.hadoop.hive.metastore.api.NoSuchObjectException;
 import org.apache.hadoop.hive.metastore.api.StorageDescriptor;
 import org.apache.hadoop.hive.metastore.api.ThriftHiveMetastore;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -141,6 +143,25 @@ class RealCatalogsTest {
                 .next()
                 .location();
         assertThatThrownBy(() -> cluster.command("import", "copy", file)).hasMessageContaining("--allow");
+    }
+
+    @Test
+    void aPathForDataThatIsNoLongerNamedCanBeReadOnlyInsideTheTablesLocation() {
+        ownS3.createBucket("paths");
+        create("paths", "s3://paths/t", ownS3);
+        cluster.client.follow("t", "trusted", "db.paths", null);
+        List<DataFile> files = new ArrayList<>();
+        for (String path : List.of("s3://paths/t/inside", "s3://paths/outside")) {
+            source.updateProperties().set("write.data.path", path).commit();
+            files.add(new SourceFiles(source).data(List.<Object[]>of(new Object[] {2L})));
+            assertThat(cluster.scan("t")).hasSize(1);
+        }
+        source.updateProperties().remove("write.data.path").commit();
+
+        source.newAppend().appendFile(files.getFirst()).commit();
+        assertThat(cluster.scan("t")).hasSize(2);
+        source.newAppend().appendFile(files.getLast()).commit();
+        assertThatThrownBy(() -> cluster.scan("t")).hasMessageContainingAll("s3://paths/outside", "--allow");
     }
 
     @Test

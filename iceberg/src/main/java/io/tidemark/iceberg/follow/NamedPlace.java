@@ -159,7 +159,7 @@ final class NamedPlace extends ForwardingStore {
             return last;
         }
         findTables.run();
-        String why = "no table has it any more";
+        String why = null;
         for (SourceName table : tables) {
             try {
                 if (ask(table) instanceof Map<String, String> config) {
@@ -176,6 +176,10 @@ final class NamedPlace extends ForwardingStore {
             } catch (RuntimeException e) {
                 why = IcebergSources.withoutSecrets(String.valueOf(e.getMessage()));
             }
+        }
+        if (why == null) {
+            throw ErrorCode.INVALID.error("Cannot read " + place
+                    + ": its catalog no longer names it as a table's place. Start the cluster with --allow to add it.");
         }
         throw ErrorCode.UNAVAILABLE.error("Cannot get access to " + place + " from its catalog: " + why);
     }
@@ -196,7 +200,7 @@ final class NamedPlace extends ForwardingStore {
                     .filter(some -> place.startsWith(Locations.withPlainScheme(some.prefix())))
                     .max(Comparator.comparingInt(some -> some.prefix().length()))
                     .ifPresent(closest -> config.putAll(closest.config()));
-            return CatalogPlaces.placesOf(loaded.current()).anyMatch(place::equals) ? config : null;
+            return CatalogPlaces.placesOf(loaded.current()).anyMatch(place::startsWith) ? config : null;
         } finally {
             SourceCatalog.closeQuietly(client);
         }
