@@ -1,9 +1,11 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +42,21 @@ public final class DoubledStore extends RepeatingStore {
 
     @Override
     <T> T repeated(String location, Supplier<T> request) {
-        return reads.incrementAndGet() > MOST_READS
-                ? request.get()
-                : firstOf(List.of(scheduler.fork(request), scheduler.fork(request)));
+        if (reads.incrementAndGet() > MOST_READS) {
+            return request.get();
+        }
+        AtomicBoolean answered = new AtomicBoolean();
+        // On busy cores one copy can end before the other has begun.
+        Supplier<T> unlessAnswered = () -> {
+            if (answered.get()) {
+                throw ErrorCode.UNAVAILABLE.error("The other copy has been answered");
+            }
+            return request.get();
+        };
+        try {
+            return firstOf(List.of(scheduler.fork(unlessAnswered), scheduler.fork(unlessAnswered)));
+        } finally {
+            answered.set(true);
+        }
     }
 }
