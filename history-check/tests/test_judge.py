@@ -111,8 +111,13 @@ def fall_after_an_expiry() -> Sample:
 
 
 def with_an_index_on_a_list() -> Sample:
-    sample = Sample()
+    sample = with_all_columns()
     sample.calls["plan"].request |= {"columns": ["parcels[].barcode"], "include": ["stamp"]}
+    return sample
+
+
+def with_all_columns() -> Sample:
+    sample = Sample()
     for call in sample.calls.values():
         for body in (call.request, call.reply):
             if "rows" in body and body.get("kind") != "deletes":
@@ -197,6 +202,16 @@ class JudgeTest(unittest.TestCase):
             sample.calls["stamps"].request = {"is_null": True, "at": 3, "columns": ["stamp"]}
             sample.doctor("stamps", rows(3) | {"stats": {"files_scanned": 0, "data_reads": fetches}})
             self.assertEqual(Promise.INDEX_ANSWERS in sample.verdict().violations, fetches > 0)
+
+    def test_only_an_earlier_table_refuses_a_file_and_only_one_that_would_wipe_a_value(self) -> None:
+        for expected_columns, weight, honest in ((None, 1.5, True), (5, 1.5, False), (None, None, False)):
+            sample = with_all_columns()
+            sample.calls["create"].reply["expected_columns"] = expected_columns
+            sample.upload("file", [list(sample.calls["upload held"].request["rows"][0])])
+            sample.calls["upload held"].request["rows"][0][len(HELD)] = weight
+            refusal = {"error": "invalid", "message": "The input lacks the columns [weight]"}
+            sample.add("wipe", "commit", {"request_id": "r7", "files": ["file"], "upsert": True}, refusal, {}, 400)
+            self.assertEqual(Promise.HONEST_ERRORS not in sample.verdict().violations, honest)
 
     def test_a_purge_runs_only_once(self) -> None:
         for code, reply in ((200, {"instant": 4, "oldest_instant": 2}), (503, {"error": "unavailable"})):

@@ -1,6 +1,7 @@
 """Judges the errors. The clients send only valid requests, and no stored object is harmed."""
 
-from ..record import NO_REPLY, Call
+from ..load.tables import ALL_COLUMNS
+from ..record import NO_REPLY, Call, Json, Row
 from .builds import Build
 from .commits import Commit
 from .verdict import Promise, Verdict
@@ -23,17 +24,24 @@ _POSSIBLE = {
 
 
 def judge_errors(
-    request_seconds: float, calls: list[Call], commits: list[Commit], builds: list[Build], verdict: Verdict
+    request_seconds: float,
+    key: list[str],
+    calls: list[Call],
+    commits: list[Commit],
+    builds: list[Build],
+    verdict: Verdict,
 ) -> None:
     promise = Promise.HONEST_ERRORS
     own_index = {call.line for build in builds for call in build.calls}
+    made_earlier = bool(key) and not any(call.reply.get("expected_columns") for call in calls)
+    guarded = _refusals_to_wipe(key, commits) if made_earlier else set()
     for call in calls:
         # A lookup that waited while its index's name passed to another index may not fit that one.
         overtaken = call.kind == "lookup" and call.line not in own_index and call.error == "invalid"
         # Iceberg's protocol has errors of its own, which the judge of plans knows.
         if call.status != NO_REPLY and not overtaken and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
-            verdict.require(promise, possible, call, call.reply if not call.ok else "")
+            verdict.require(promise, possible or call.line in guarded, call, call.reply if not call.ok else "")
 
     uploaded = {call.reply["part"]: call.start for call in calls if call.kind == "upload" and call.ok}
     for commit in commits:
@@ -43,3 +51,25 @@ def judge_errors(
             if call.error in ("refused", "expired") and not commit.reuses_a_part:
                 age = call.end - born
                 verdict.require(promise, age >= request_seconds, call, f"after {age:.1f} s:", call.reply)
+
+
+def _refusals_to_wipe(key: list[str], commits: list[Commit]) -> set[int]:
+    """A table of 0.4.0 cannot tell which columns were added, so it refuses a file that would wipe a value in any."""
+
+    def key_of(row: Row) -> Row:
+        return tuple(row[ALL_COLUMNS.index(name)] for name in key)
+
+    def may_wipe(file: Json, by: float) -> bool:
+        keys = set(map(key_of, file["rows"]))
+        missing = [position for position, name in enumerate(ALL_COLUMNS) if name not in file["columns"]]
+        sent = (part for commit in commits if commit.first.start < by for part in commit.parts)
+        rows = (row for part in sent if part["kind"] != "deletes" for row in part["rows"] if key_of(row) in keys)
+        return any(row[position] is not None for row in rows for position in missing)
+
+    return {
+        call.line
+        for commit in commits
+        for call in commit.attempts
+        if call.error == "invalid" and "files" in call.request and "lacks the columns" in call.reply["message"]
+        if any(may_wipe(file, call.end) for file in commit.parts)
+    }

@@ -61,7 +61,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
             judge_deletions(definition, calls, commits, seen, verdict)
         else:
             judge_answers(definition, calls, commits, builds, verdict)
-        judge_errors(definition["request_seconds"] - skew, calls, commits, builds, verdict)
+        judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, verdict)
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)
         for build in builds:
