@@ -17,7 +17,7 @@ final class FollowMutations {
                     "follow-lag",
                     "A read that accepts a lag counts it from when the last look at the source began",
                     "Count it from when the catching up ended",
-                    new Edit("SourceView", "caughtUpNanos = startNanos;", "caughtUpNanos = scheduler.nanoTime();")),
+                    new Edit("SourceView", "caughtUp = start;", "caughtUp = Moment.now(scheduler);")),
             new Mutation(
                     "follow-confirmed",
                     "A sequencer that agrees with the source confirms that it still leads",

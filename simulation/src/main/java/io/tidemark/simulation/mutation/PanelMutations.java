@@ -41,8 +41,7 @@ final class PanelMutations {
                     "seat-leased",
                     "A panelist that has not lately seen the store vouches for nothing",
                     "Let no lease run out",
-                    new Edit("SeatLease", "scheduler.since(last.nanos).compareTo(LENGTH) < 0", "true"),
-                    new Edit("SeatLease", "Math.abs(scheduler.nowMillis() - last.millis) < LENGTH.toMillis()", "true")),
+                    new Edit("SeatLease", "last.at.age(scheduler).compareTo(LENGTH) < 0", "true")),
             new Mutation(
                     "lease-awaited",
                     "A server that can reach no panelist waits for their leases",

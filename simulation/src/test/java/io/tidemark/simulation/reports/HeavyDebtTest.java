@@ -40,6 +40,16 @@ class HeavyDebtTest {
     }
 
     @Test
+    void timeThatOnlyTheWallClockHasCountedIsPartOfTheLag() {
+        tell((story, _) -> {
+            assertThat(count(story, LAG).count()).isEqualTo(200);
+            story.cluster.servers().getFirst().process().stopClocksFor(LAG, Duration.ZERO);
+            story.client.process().sleep(LAG.plusMillis(1));
+            assertThat(count(story, LAG).count()).isEqualTo(nextId);
+        });
+    }
+
+    @Test
     void aFreshLookupWaitsForTheWorkers() {
         tell((story, release) -> {
             story.client.process().after(Duration.ofSeconds(1), release);

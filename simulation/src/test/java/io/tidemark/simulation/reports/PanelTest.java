@@ -147,6 +147,23 @@ class PanelTest {
     }
 
     @Test
+    void aSequencerThatTellsOfNoTermVouchesForNoEnd() {
+        tell(1, story -> {
+            Machine reader = story.cluster.sequencer();
+            Machine sequencer = story.cluster.addServer(Oddity.NEAR_STORE);
+            reader.shutDown();
+            writeThrough(story, sequencer);
+            reader.restart();
+            story.client.process().sleep(FAULT);
+            for (int round = 0; round < 20; round++) {
+                story.client.through(sequencer);
+                story.write(row(1, "round " + round));
+                assertThat(tagsOn(story, reader, ReadOptions.LATEST)).containsExactly("round " + round);
+            }
+        });
+    }
+
+    @Test
     void aCommitThatWasReadFromItsCopyAloneStaysOnEveryServer() {
         tell(3, story -> {
             Machine sequencer = story.cluster.sequencer();

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.panel;
 
+import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -19,7 +20,7 @@ final class SeatLease {
     /** The record itself is read this seldom. If it was lost, another panel may have got its generation. */
     private static final int RENEWALS_PER_READING = 16;
 
-    private record Checked(long generation, long nanos, long millis) {}
+    private record Checked(long generation, Moment at) {}
 
     private final PanelRecords records;
     private final Scheduler scheduler;
@@ -28,7 +29,7 @@ final class SeatLease {
     private final AtomicLong asked = new AtomicLong();
     private final AtomicBoolean renewing = new AtomicBoolean();
     private volatile long askedNanos;
-    private volatile Checked checked = new Checked(-1, 0, 0);
+    private volatile Checked checked = new Checked(-1, new Moment(0, 0));
     private Panel read = Panel.NONE;
     private long renewals;
 
@@ -46,10 +47,7 @@ final class SeatLease {
             lifetime.repeatWhile(this::isWanted, "Checking the panel", RENEWAL, this::renew);
         }
         Checked last = checked;
-        // A machine that was suspended has often kept only its wall clock going.
-        return last.generation == generation
-                && scheduler.since(last.nanos).compareTo(LENGTH) < 0
-                && Math.abs(scheduler.nowMillis() - last.millis) < LENGTH.toMillis();
+        return last.generation == generation && last.at.age(scheduler).compareTo(LENGTH) < 0;
     }
 
     private boolean isWanted() {
@@ -59,7 +57,7 @@ final class SeatLease {
     }
 
     private void renew() {
-        Checked begun = new Checked(asked.get(), scheduler.nanoTime(), scheduler.nowMillis());
+        Checked begun = new Checked(asked.get(), Moment.now(scheduler));
         try {
             if (records.isReplaced(begun.generation) || !isStored(begun.generation)) {
                 onReplaced.accept(begun.generation);

@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
@@ -44,10 +45,10 @@ public final class SourceView {
     private final Scheduler scheduler;
     private final SharedRuns<Long> catchUps;
     /** When the last catching up that succeeded here began. */
-    private volatile @Nullable Long caughtUpNanos;
+    private volatile @Nullable Moment caughtUp;
 
     /** The same for each of the last instants that it reached. */
-    private final NavigableMap<Long, Long> reachedNanos = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
 
     SourceView(Host host, HostedTable table) {
         this.host = host;
@@ -75,7 +76,7 @@ public final class SourceView {
 
     /** After this, such a read has every commit that was acknowledged that long before the call. Steady reads never wait. */
     public void catchUpWithin(Duration maxLag) {
-        Duration lag = caughtUpNanos instanceof Long nanos ? scheduler.since(nanos) : maxLag;
+        Duration lag = caughtUp instanceof Moment last ? last.age(scheduler) : maxLag;
         if (lag.compareTo(maxLag) >= 0) {
             catchUp();
         } else if (lag.multipliedBy(2).compareTo(maxLag) > 0) {
@@ -85,8 +86,8 @@ public final class SourceView {
     }
 
     long oldestInstantWithin(Duration lag) {
-        return reachedNanos.entrySet().stream()
-                .filter(reached -> scheduler.since(reached.getValue()).compareTo(lag) < 0)
+        return reachedAt.entrySet().stream()
+                .filter(reached -> reached.getValue().age(scheduler).compareTo(lag) < 0)
                 .mapToLong(Map.Entry::getKey)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
@@ -267,12 +268,12 @@ public final class SourceView {
     }
 
     private long askToCatchUp() {
-        long startNanos = scheduler.nanoTime();
+        Moment start = Moment.now(scheduler);
         long instant = ask(new FollowCommand.CatchUp());
-        caughtUpNanos = startNanos;
-        reachedNanos.put(instant, startNanos);
-        if (reachedNanos.size() > MOST_INSTANTS_REMEMBERED) {
-            reachedNanos.pollFirstEntry();
+        caughtUp = start;
+        reachedAt.put(instant, start);
+        if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
+            reachedAt.pollFirstEntry();
         }
         return instant;
     }
