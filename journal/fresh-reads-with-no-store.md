@@ -31,7 +31,7 @@ We let it wait 1.5 s, for leases that every panelist holds. A wrong answer then 
 - A newcomer that could not read the panel's record waited for leases that nothing had ended, and one that found the record lost saw no panel. It now dissolves the panel first, and an empty witness beside each record shows a loss.
   Reading the record at every renewal would only have shortened the time. If both objects are lost, the members still go on for up to 16 renewals.
 
-**Checks.** 1,300 seeds passed, with stopped clocks and newcomers. Six mutations were caught by seeds 3 to 54. `new-panel-reads-store` was not in 250 seeds, so `PanelTest` has a story for its rule.
+**Checks.** 1,300 seeds passed, with stopped clocks and newcomers. Six mutations were caught by seeds 3 to 54. `new-panel-reads-store` was not in 250 seeds, so `PanelTest` has stories for it and for `sequencer-asked`. The first passed with its rule removed, until we kept the deposed sequencer from its log.
 A history of 41,951 calls with 21 suspensions, 21 cuts and 20 outages of the store kept every promise. Its first faults came before the level rose.
 
 **Figures.** MinIO with S3's delay, the load and all nodes shared 3 cores, and the compilers were still busy. Each is one run, and no answer was wrong. Six runs on 32 cores, three of them of the lease, outlasted the time that we gave them and printed nothing.

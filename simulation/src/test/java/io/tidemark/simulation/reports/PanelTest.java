@@ -18,6 +18,7 @@ import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -100,6 +101,16 @@ class PanelTest {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
             old.process().pauseFor(FAULT);
+            // Or else its own upkeep would find the fence.
+            Duration blindness = Duration.ofMinutes(2);
+            String log = TableLog.folderOf(story.state().id());
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.from().equals(old.name())
+                                    && call.subject().startsWith(log),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            blindness);
             Machine newcomer = story.cluster.addServer();
             cut(story, old.name(), newcomer.name());
             writeThrough(story, newcomer);
@@ -112,6 +123,9 @@ class PanelTest {
                     "create",
                     (server, _) -> server.createTable(new TableDefinition("other", Story.TAGGED, Retention.DEFAULT)));
             IntStream.range(0, 200).forEach(_ -> story.client.ask("table", (server, _) -> server.table("other")));
+            assertThat(Client.succeeds(() -> tagsOn(story, old, ReadOptions.LATEST)))
+                    .isFalse();
+            story.client.process().sleep(blindness);
             assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
         });
     }
