@@ -57,6 +57,9 @@ All three exceptions still wiped values in silence, so the search that I had rej
 The limit that I had feared is real, but it ends in a message that names three ways out. The parameter lies in the content type since 0.4.0 ignores it there, so a writer can get it before the upgrade.
 An old table notes its count of columns when the next one is added, so running writers survive that. Iceberg's writers fill a missing column with nulls themselves, and no server can tell that from a null that was meant. Only `add_files` brings files that lack one.
 
+The search is a read, and at first passed a read's errors on. In the history of an upgrade, five commits got `expired` because a cleanup overtook their search, and a dropped index would have given `not_found`. Both now give `unavailable`, which writers repeat.
+A pin would have cost each search two records. The same history had 21 refusals that the manual describes, so the judge now works out when one is due.
+
 ## Units
 
 We had recorded no unit beside plain numbers, for fear of shutting out the files that match them. That let every later unit in. The first unit that is offered is now recorded, and a wrong one gives a refusal, which loses nothing.

@@ -1,5 +1,6 @@
 package io.tidemark.engine.imports;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.InputProperties;
@@ -110,6 +111,12 @@ public record ReplacedValues(TableState table, TableReader reader) {
                     throw refuse(filled, "one of those has values there, which would be lost");
                 }
             });
+        } catch (TidemarkException e) {
+            // From a write, these codes would mean that it cannot be repeated.
+            throw e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY
+                    ? ErrorCode.UNAVAILABLE.error(
+                            "The table changed while the input was checked. Repeat the request.", e)
+                    : e;
         }
     }
 
