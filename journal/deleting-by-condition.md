@@ -41,6 +41,11 @@ Seed 2165 showed the same kind of fault in the second. Entries were erased up to
 Positions must not move under the search, and a compaction that began earlier must not bring rows back. My first design ended every running compaction, so frequent deletions would have starved it. The second waited for the running round, which can take minutes.
 Now a compaction's record is refused while a deletion holds an input, or if an input has a deletion that the output lacks. The job waits and carries those deletes over, as it does for a keyed table. It gives its output up only if an input was removed, or after 10 s in the background.
 
+## An id that is used twice
+
+At first a second condition under one id got a plain success, and the command said that its rows were gone, though they stayed. For an erasure that is a wrong answer.
+The receipt of the condition already existed, so the reply now says `repeated` unless it was taken at that instant, as a commit's does. The receipt had left out the column.
+
 ## Costs and limits
 
 - A table that is never deleted from pays nothing but a look at its pins for each compacted file.

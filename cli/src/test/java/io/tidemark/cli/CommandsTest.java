@@ -206,7 +206,12 @@ class CommandsTest {
 
         shell.fails(ExitCode.INVALID, "delete pruned --column n", "one condition");
         shell.fails(ExitCode.INVALID, "delete pruned --to 9", "--column");
-        shell.ok("delete pruned --column n --to 2");
+        assertThat(shell.ok("delete pruned --column n --to 2 --request-id r").out())
+                .contains("are gone");
+        assertThat(shell.ok("delete pruned --column n --to 2 --request-id r").out())
+                .contains("Nothing changed");
+        assertThat(shell.ok("delete pruned --column n --to 9 --request-id r").out())
+                .contains("Nothing changed");
         shell.ok("delete pruned --column tag b c");
         shell.ok("delete pruned --column tag --null");
 

@@ -10,7 +10,7 @@ public sealed interface CommitOutcome {
     /**
      * The request id has committed, durably, at this instant.
      *
-     * @param repeated it did so earlier, with other parts or files, and this call's were left out
+     * @param repeated it did so earlier, with other parts or files or another condition, and this call's were left out
      */
     record Done(long instant, boolean repeated) implements CommitOutcome {
         public Done(long instant) {

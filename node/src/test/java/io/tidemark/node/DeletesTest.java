@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -66,6 +67,22 @@ class DeletesTest {
 
         assertThat(table.post("/deletes", OLD_DAYS).ok()).hasToString(first);
         assertThat(table.get("/rows").rows()).hasSize(1);
+    }
+
+    @Test
+    void anIdThatWasUsedForAnotherConditionIsReported() {
+        Api pairs = api.createTable("pairs", "", "a int", "b int");
+        pairs.write("a,b\n1,2\n2,1\n");
+        String request = "{'request_id': 'r', 'column': '%s', 'equals': %d}";
+        JsonNode first = pairs.post("/deletes", request.formatted("a", 1)).ok();
+
+        for (String other : List.of(request.formatted("a", 2), request.formatted("b", 1))) {
+            JsonNode reply = pairs.post("/deletes", other).ok();
+            assertThat(reply.get("instant")).isEqualTo(first.get("instant"));
+            assertThat(reply.path("repeated").asBoolean()).as(other).isTrue();
+        }
+        assertThat(first.has("repeated")).isFalse();
+        assertThat(pairs.get("/rows").column("a")).containsExactly("2");
     }
 
     @Test

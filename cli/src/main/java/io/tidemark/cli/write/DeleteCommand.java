@@ -3,6 +3,7 @@ package io.tidemark.cli.write;
 import io.tidemark.cli.common.Tuples;
 import io.tidemark.cli.common.Words;
 import io.tidemark.cli.read.MatchOptions;
+import io.tidemark.client.CommitOutcome;
 import io.tidemark.client.Match;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableWriter;
@@ -65,8 +66,13 @@ public final class DeleteCommand extends UploadingCommand {
             return;
         }
         Match match = condition.match(files, terminal(), () -> List.of(name), input.apostrophes());
-        long instant =
-                commit(requestId -> table.deleteWhere(requestId, name, match)).instant();
+        long before = hasRequestId() ? table.info().instant() : 0;
+        CommitOutcome.Done done = commit(requestId -> table.deleteWhere(requestId, name, match));
+        long instant = done.instant();
+        if (done.repeated() || instant <= before) {
+            reportRepeat(instant);
+            return;
+        }
         report(
                 Json.object().put("instant", instant),
                 "The matching rows of " + table.name() + " are gone from instant " + instant + " on.");

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
@@ -18,7 +19,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
-/** Deletes the rows that meet a condition when it begins. Its reply is the instant from which they are gone. */
+/**
+ * Deletes the rows that meet a condition when it begins. Its reply is the instant from which they are gone. If its request id
+ * has been used for another condition, they stay, and the reply is that deletion's instant, negated.
+ */
 @Since(Deletion.FEATURE_LEVEL)
 public record DeleteWhere(Deletion deletion) implements Command {
 
@@ -50,7 +54,10 @@ public record DeleteWhere(Deletion deletion) implements Command {
 
     @Override
     public long run(Leadership leader) {
-        return leader.jobs().deletions().delete(deletion);
+        long instant = leader.jobs().deletions().delete(deletion);
+        TakenFiles receipts =
+                new TakenFiles(leader.term().node(), leader.term().state(), leader.term()::confirmedState);
+        return receipts.tookAt(deletion.claim(), instant) ? instant : -instant;
     }
 
     @Override

@@ -31,6 +31,7 @@ record DeleteRoutes(Server server) {
         if (target.seen() == null) {
             server.refuseLateCopy(target.table(), command.deletion().claim().requestId());
         }
-        return Map.of("instant", target.execute(command));
+        long reply = target.execute(command);
+        return reply < 0 ? Map.of("instant", -reply, "repeated", true) : Map.of("instant", reply);
     }
 }

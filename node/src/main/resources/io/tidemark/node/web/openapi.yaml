@@ -335,6 +335,9 @@ paths:
                 required: [instant]
                 properties:
                   instant: {type: integer}
+                  repeated:
+                    type: boolean
+                    description: True if the id had already been used for another condition, so these rows stay
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/spec:
     parameters: [{$ref: "#/components/parameters/table"}]

@@ -39,6 +39,7 @@ public record Deletion(
                 name,
                 List.of(),
                 List.of(name
+                        + condition.keys().terms().texts()
                         + condition.ranges().stream()
                                 .map(range -> " " + range.from() + "-" + range.to())
                                 .collect(Collectors.joining())));
