@@ -46,6 +46,11 @@ Now a compaction's record is refused while a deletion holds an input, or if an i
 At first a second condition under one id got a plain success, and the command said that its rows were gone, though they stayed. For an erasure that is a wrong answer.
 The receipt of the condition already existed, so the reply now says `repeated` unless it was taken at that instant, as a commit's does. The receipt had left out the column.
 
+## What it must refuse
+
+- An empty prefix, as from a script's unset variable, deleted every row that had a value, though a range with no end was refused for just that.
+- Lookups refuse a column that holds times of day in two units. The search does not go through them, so "from two o'clock" in microseconds took one o'clock in nanoseconds. It now makes the same check.
+
 ## Costs and limits
 
 - A table that is never deleted from pays nothing but a look at its pins for each compacted file.

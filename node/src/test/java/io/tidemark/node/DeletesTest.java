@@ -137,6 +137,19 @@ class DeletesTest {
     }
 
     @Test
+    void anEmptyTextThatEveryValueMeetsIsRefused() {
+        Api people = api.createTable("people", "", "name string");
+        people.write("name\nAda\nBo\n");
+        String request = "{'request_id': 'r', 'column': 'name', %s}";
+
+        people.post("/deletes", request.formatted("'prefix': ''")).invalid();
+        people.post("/deletes", request.formatted("'from': ''")).invalid();
+        people.post("/deletes", request.formatted("'from': '', 'to': 'B'")).ok();
+
+        assertThat(people.get("/rows").column("name")).containsExactly("Bo");
+    }
+
+    @Test
     void aBadRequestDeletesNothing() {
         table.write("n,day\n1,2027-01-01\n");
 

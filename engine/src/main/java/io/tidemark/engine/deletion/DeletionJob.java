@@ -3,6 +3,7 @@ package io.tidemark.engine.deletion;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -65,6 +66,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
     private void search() {
         TableState state = term.state();
         Deletion deletion = deletion();
+        new TimeUnits(term.node())
+                .checkRead(state, state.instant(), deletion.condition().keys().terms().sources().stream());
         Candidates candidates = new Candidates(term, job, state, deletion);
         List<Long> ids = candidates.below(pin().fileIds());
         Set<Long> enclosed = candidates.enclosed(ids);

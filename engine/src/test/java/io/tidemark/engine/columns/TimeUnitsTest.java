@@ -15,10 +15,12 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.Binding;
@@ -110,6 +112,19 @@ class TimeUnitsTest {
                 .forEach(file -> store.delete(List.of(file.source().location())));
         TableReader restarted = new TableReader(node, server.reader("t").source());
         assertThatThrownBy(() -> restarted.scan(ReadOptions.LATEST)).hasMessageContainingAll("'at'", "nanoseconds");
+    }
+
+    @Test
+    void noRowIsDeletedByAColumnOfTwoUnits() {
+        importAsTheFirstRelease(List.of("us", "ns"));
+        Condition afterTwo = new Condition.Range(new Object[] {2 * NANOSECONDS / 1000}, null);
+
+        try (Worker worker = new Worker(node, "worker", 2)) {
+            worker.start();
+            assertThatThrownBy(() -> server.execute("t", DeleteWhere.of(server.table("t"), "r", "at", _ -> afterTwo)))
+                    .hasMessageContainingAll("'at'", "nanoseconds");
+        }
+        assertThat(values("id", ReadOptions.LATEST)).containsExactly(1L, 1L);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.DeleteWhere;
@@ -21,6 +22,16 @@ record DeleteRoutes(Server server) {
 
     private Object delete(Exchange exchange) {
         Fields request = exchange.fields("request_id", "column", "equals", "in", "prefix", "from", "to", "is_null");
+        // It is what a script sends when its variable is unset.
+        for (String field : List.of("prefix", "from")) {
+            if (request.value(field)
+                            .filter(value -> "".equals(value.textValue()))
+                            .isPresent()
+                    && request.value("to").isEmpty()) {
+                throw ErrorCode.INVALID.error(
+                        "Invalid condition: an empty '" + field + "' would delete every row that has a value");
+            }
+        }
         Target target = Target.of(server, exchange);
         String requestId = request.text("request_id");
         DeleteWhere command = DeleteWhere.of(
