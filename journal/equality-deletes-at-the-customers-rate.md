@@ -55,6 +55,25 @@ The final check waits until the backlog is worked off, or `ready` would have mea
 
 On 160 files, three shared cores and a quarter of the standard rate, in one run, the job read 0.65% of the table, where 36 files had given 1.65%. No lookup failed.
 
+## At full size the builds end, but no run was checked
+
+Three runs of b584c7a2 followed 1,200 files under standard ingest, with one server and two workers on 18 cores of an AMD EPYC. Each was stopped at a limit of 235 s, before its summary, so these figures come from its progress lines.
+
+| Seed | 15677 | 4189 | 951 |
+| --- | --- | --- | --- |
+| Beginning to follow, s | 4.9 | 5.0 | 4.4 |
+| Both builds, s | 36.4 | 27.6 | 27.9 |
+| Of that, from `closing` to `ready`, s | 27.3 | 17.7 | 18.1 |
+| The builds' core-seconds | 172.7 | 159.8 | 148.4 |
+| From the writers' stop to the limit, s | 106 | 110 | 119 |
+
+Imports ran by turns with these. They built in 20.4, 15.0 and 15.4 s, of which `closing` took about 0.6 s. So the followed builds lose their time in that phase, which fits the final check's wait for the backlog.
+
+The imports had verified both indexes 72 to 81 s after their writers stopped. No followed run had verified either by the limit. The benchmark waits for a fresh read, for its lookups and for the indexes to drain before it verifies,
+and the output does not tell which step took the time. So these runs do not show that the table keeps up, that its lookups succeed or that the job reads under 1%. That takes a run with a longer limit.
+
+Each run printed `FAULT: This server no longer sequences the table` at 237 s. That is after the signal to stop, so the shutdown is the likely cause, but this was not confirmed.
+
 ## What is left
 
 - A round is about twenty round trips in turn: 1.6 s with S3's delay, of which 0.7 s went to the new files' own deletes. A fresh read waits for one and a half rounds. Only a read that allows a lag is quick.
