@@ -138,3 +138,9 @@ What it cannot see:
 
 Seed 513598, on a folder, got a 400 for a plan of a followed table, 40 ms after its server was told to stop. Iceberg's library ends its shared threads in a shutdown hook of its own, while our requests still drain.
 The rejected task was taken for one of the many exceptions with which its parsers report bad input. It is now `unavailable`, so clients use another server.
+
+## How much a purge may excuse
+
+A purge has pieces with expired entries sorted again, so a build's progress can rightly fall. The judge first excused every fall while a purge ran, which would have hidden a build that lost its work in a crash beside one.
+Now each purge excuses one setback of at most 5 s, and none unless the table's oldest instant can have risen since the build began. A counter of discarded rows in the index's status would have been exact, but the judge would then take the system's word for it.
+A fault that splits one purge's resets by over 5 s would fail the check wrongly. That has not been seen.

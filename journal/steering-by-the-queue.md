@@ -77,3 +77,8 @@ The goal was 12 s. Warm, quiet builds take 6.1 s, pauses make that 7.4, and the 
 - The first run of a followed table gave +133%, with a control of -65%. The benchmark's own expiry deleted files while it held its writers' lock, and one commit in a hundred merged all manifests. With both in small steps the idle p99 fell from 760 to 140 ms, on another machine.
 
 The failover check has not been run on this design, and neither has any cluster of separate machines. Each worker always has one request for each lane, so a hundred of them can still crowd a small store.
+
+## The failover check
+
+The first run on this design failed, with 10 faults of the 20 that it needs. The shell that had started it ended while a server was frozen, so the kernel sent that orphaned group SIGHUP, and the server left with status 129.
+Its ten faults paused commits for at most 1.7 s and lookups for 0.2 s. Started under `setsid`, with no change to the check, it passed: 22 faults, 1.7 s and 0.9 s. Both ran on a folder, on 32 cores.
