@@ -52,7 +52,7 @@ These are single runs on five cores of a busy machine, which nodes, MinIO and wr
 
 ## The full size
 
-[The manual](../docs/performance/customer.md) has the figures and the machine, for 7a6bc303 with the seeds 9201 to 9203. All runs together had 22 minutes, which was too few: only one of the three at full size ended.
+docs/performance/customer.md at 87836b89 has the figures and the machine, for 7a6bc303 with the seeds 9201 to 9203. All runs together had 22 minutes, which was too few: only one of the three at full size ended.
 
 - The import under ingest took 266 s in all, of which the job was 59 s. Making the table takes about a minute, and most of the rest is the checks. The second was stopped after 210 s, 70 s after its writers.
 - The followed run was stopped after 360 s. Its indexes were ready at 157 s, its writers had stopped at 204 s, and both first lookups failed, since the table could not catch up. The kept output does not show whether it caught up later.
