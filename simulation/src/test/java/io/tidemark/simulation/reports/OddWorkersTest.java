@@ -25,7 +25,7 @@ class OddWorkersTest {
 
     @ParameterizedTest
     @EnumSource(
-            names = {"NONE", "COPIED_STORE"},
+            names = {"NONE", "NEAR_STORE", "COPIED_STORE"},
             mode = EnumSource.Mode.EXCLUDE)
     void aBuildWaitsForAWorkerThatCanDoItAndTheOddOneIsSetAside(Oddity oddity) {
         besideAnOddWorker(oddity, story -> {
