@@ -1,6 +1,7 @@
 package io.tidemark.bench.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.bench.rig.ImitatedS3;
@@ -66,8 +67,9 @@ class LakeTest {
         assertThat(file.footer().getRow_groups()).hasSizeGreaterThan(2);
         assertThat(file.key()).startsWith("data/2027-01-04/");
         assertThat(asClustersSeeIt.get(file.key())).isEqualTo(whole.toByteArray());
-        assertThat(s3.requests(Lake.Part::of).get(Lake.Part.FIRST_FILES))
-                .isEqualTo(new Requests(1, 0, whole.size(), 0));
+        // A request is counted once its bytes have been sent.
+        await().untilAsserted(() -> assertThat(s3.requests(Lake.Part::of).get(Lake.Part.FIRST_FILES))
+                .isEqualTo(new Requests(1, 0, whole.size(), 0)));
         List<ObjectInfo> listed = asClustersSeeIt.list("data/", 100);
         assertThat(listed.stream().mapToLong(ObjectInfo::size).sum()).isEqualTo(lake.firstBytes());
     }
