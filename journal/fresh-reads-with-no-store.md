@@ -30,6 +30,9 @@ We let it wait 1.5 s, for leases that every panelist holds. A wrong answer then 
 - A server on a folder told no panel. But `--store-delay` is an option of one node, and those that have it form a panel. Now every server tells, which costs a folder one `stat` for each fence and for each reading that finds a new slot.
 - A newcomer that could not read the panel's record waited for leases that nothing had ended, and one that found the record lost saw no panel. It now dissolves the panel first, and an empty witness beside each record shows a loss.
   Reading the record at every renewal would only have shortened the time. If both objects are lost, the members still go on for up to 16 renewals.
+- That fix served only servers that start, since only they list the folder. A running one asked for the next record alone, and a dissolution had no witness, so one lost object still hid a panel's end.
+  Both objects are now asked for side by side, and a server that finds a record with no witness writes one before it acts. A listing would do in one request, but at 7.5 renewals a second it costs $97 a month against $16.
+  `PanelRecordsTest` has the four cases. As with a slot, it now takes the loss of both objects.
 
 **Checks.** 1,300 seeds passed, with stopped clocks and newcomers. Six mutations were caught by seeds 3 to 54. `new-panel-reads-store` was not in 250 seeds, so `PanelTest` has stories for it and for `sequencer-asked`. The first passed with its rule removed, until we kept the deposed sequencer from its log.
 A history of 41,951 calls with 21 suspensions, 21 cuts and 20 outages of the store kept every promise. Its first faults came before the level rose.

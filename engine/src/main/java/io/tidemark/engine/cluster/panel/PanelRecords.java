@@ -2,26 +2,31 @@ package io.tidemark.engine.cluster.panel;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.Scheduler;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /** The panels in the store: {@code catalog/@panel/~G}. None is ever deleted, so one miss shows that a panel is the latest. */
 final class PanelRecords {
     private static final String FOLDER = "catalog/@panel/";
     private static final Envelope FORM = new Envelope("TMPN", 1);
-    /** Shows a server that starts that there is a panel, even if its record is lost. */
+    /** Shows that there was a record, even if that is lost. Nobody acts on a record that has none. */
     private static final String WITNESS = ".witness";
     /** Names count down, so the latest is listed first. */
     private static final long FIRST_NAME = 9_999_999_999_999L;
 
     private final ObjectStore store;
+    private final Scheduler scheduler;
     private volatile boolean listed;
     private volatile Panel known = Panel.NONE;
 
-    PanelRecords(ObjectStore store) {
+    PanelRecords(ObjectStore store, Scheduler scheduler) {
         this.store = store;
+        this.scheduler = scheduler;
     }
 
     Panel known() {
@@ -30,27 +35,46 @@ final class PanelRecords {
 
     /** One that was the latest at some time during the call. */
     Panel latest() {
+        long generation = known.generation();
         if (!listed) {
-            store.list(FOLDER, 1).forEach(last -> learn(read(generationAt(last.location()))));
-            listed = true;
+            for (ObjectInfo last : store.list(FOLDER, 1)) {
+                generation = Math.max(generation, generationAt(last.location()) - 1);
+            }
         }
-        Panel panel = known;
-        while (isReplaced(panel.generation())) {
-            panel = learn(read(panel.generation() + 1));
+        for (List<String> found = objectsOf(++generation); !found.isEmpty(); found = objectsOf(++generation)) {
+            if (!found.contains(locationOf(generation) + WITNESS)) {
+                witness(generation);
+            }
+            learn(read(generation));
         }
-        return panel;
+        listed = true;
+        return known;
     }
 
     boolean isReplaced(long generation) {
-        return store.stat(locationOf(generation + 1)).isPresent();
+        return !objectsOf(generation + 1).isEmpty();
     }
 
     /** Does nothing if its generation is taken. */
     void propose(Panel panel) {
         store.putIfAbsent(locationOf(panel.generation()), FORM.seal(Smile.write(panel)));
-        if (!panel.seats().isEmpty()) {
-            store.putIfAbsent(locationOf(panel.generation()) + WITNESS, FORM.seal(new byte[0]));
-        }
+        witness(panel.generation());
+    }
+
+    private void witness(long generation) {
+        store.putIfAbsent(locationOf(generation) + WITNESS, FORM.seal(new byte[0]));
+    }
+
+    private List<String> objectsOf(long generation) {
+        List<String> both = List.of(locationOf(generation), locationOf(generation) + WITNESS);
+        return scheduler
+                .map(
+                        both,
+                        store.distance().near() ? 1 : 2,
+                        location -> store.stat(location).map(_ -> location))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** One that cannot be read is dissolved, since its members cannot be told of anything. */

@@ -37,7 +37,7 @@ public final class PanelService implements AutoCloseable {
         lifetime = new Lifetime(scheduler);
         directory = new ServerDirectory(node.store());
         panelist = new Panelist(node);
-        records = new PanelRecords(node.store());
+        records = new PanelRecords(node.store(), scheduler);
         calls = new PanelCalls(node, url, panelist);
         announcer = new Announcer(records, calls, scheduler);
         seating = new Seating(records, calls, announcer, scheduler, neighbours);

@@ -26,7 +26,7 @@ public final class Panelist implements AutoCloseable {
     public Panelist(NodeContext node) {
         scheduler = node.scheduler();
         lifetime = new Lifetime(scheduler);
-        lease = new SeatLease(new PanelRecords(node.store()), scheduler, lifetime, this::seal);
+        lease = new SeatLease(new PanelRecords(node.store(), scheduler), scheduler, lifetime, this::seal);
         life = scheduler.uniqueName();
     }
 
