@@ -28,6 +28,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>connectors</module>
     <module>interop</module>
   </modules>
 

@@ -1,0 +1,45 @@
+package io.tidemark.connector;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A filter at exactly one snapshot.
+ *
+ * @param snapshotId for Delta, the version
+ * @param manifestList that of an Iceberg snapshot
+ * @param maxRows how many matches are still of use, or null for as many as cost less to fetch than a scan
+ * @param catchUp how long to wait for a snapshot that is not indexed yet
+ */
+public record PlanRequest(
+        Source source,
+        long snapshotId,
+        @Nullable String manifestList,
+        Filter filter,
+        @Nullable Long maxRows,
+        Duration catchUp) {
+    public static PlanRequest of(Source source, long snapshotId, @Nullable String manifestList, Filter filter) {
+        return new PlanRequest(source, snapshotId, manifestList, filter, null, Duration.ofSeconds(1));
+    }
+
+    public PlanRequest withMaxRows(long rows) {
+        return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp);
+    }
+
+    public PlanRequest withWait(Duration longest) {
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest);
+    }
+
+    Map<String, @Nullable Object> json(Map<String, Object> wanted) {
+        Map<String, @Nullable Object> json = new HashMap<>(wanted);
+        json.put("source", source);
+        json.put("snapshot_id", snapshotId);
+        json.put("manifest_list", manifestList);
+        json.put("filter", filter.json);
+        json.put("max_rows", maxRows);
+        json.put("wait_ms", catchUp.toMillis());
+        return json;
+    }
+}

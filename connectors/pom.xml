@@ -1,0 +1,49 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tidemark</groupId>
+    <artifactId>tidemark</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>tidemark-connectors</artifactId>
+  <packaging>pom</packaging>
+  <description>Lets query engines use the indexes</description>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+  <modules>
+    <module>client</module>
+  </modules>
+  <profiles>
+    <profile>
+      <id>spark</id>
+      <activation>
+        <file>
+          <exists>spark/pom.xml</exists>
+        </file>
+      </activation>
+      <modules>
+        <module>spark</module>
+      </modules>
+    </profile>
+    <!-- Only on request, since Trino's libraries are a large download. -->
+    <profile>
+      <id>trino</id>
+      <modules>
+        <module>trino</module>
+      </modules>
+    </profile>
+    <profile>
+      <id>flink</id>
+      <activation>
+        <file>
+          <exists>flink/pom.xml</exists>
+        </file>
+      </activation>
+      <modules>
+        <module>flink</module>
+      </modules>
+    </profile>
+  </profiles>
+</project>
