@@ -12,4 +12,4 @@
 
 **Test.** `FailoverTest.aReadGoesOnWithItsOwnColumnsAfterOneWasAdded`.
 
-**Still open.** A `download` passes bytes on unparsed and so does not know its columns. It still throws unless it names them, as `operator/71` shows. A fix needs the server to name the columns in a header, and was not tried.
+**Downloads** pass bytes on unparsed, and so do not know their columns. The names of thousands would not fit a header, so `Tidemark-Columns` gives only their number. After a mismatch the client asks for one row as JSON and takes that many names, since columns are added at the end.

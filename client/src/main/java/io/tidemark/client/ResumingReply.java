@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Reply;
 import io.tidemark.client.http.Servers;
@@ -32,6 +33,7 @@ final class ResumingReply extends InputStream {
     private final Function<Read, Call> call;
     private final long instant;
     private final Optional<Long> snapshotId;
+    private final Optional<Long> columnCount;
     private final CRC32C given = new CRC32C();
     private List<String> columns = List.of();
     private long position;
@@ -48,6 +50,7 @@ final class ResumingReply extends InputStream {
         this.instant = Long.parseLong(
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
         this.snapshotId = snapshotOf(reply);
+        this.columnCount = reply.header("Tidemark-Columns").map(Long::valueOf);
     }
 
     private static Optional<Long> snapshotOf(Reply reply) {
@@ -131,22 +134,36 @@ final class ResumingReply extends InputStream {
 
     /** An old instant is read with today's columns. Naming them comes second, since a wide table's may not fit a URL. */
     private boolean rejoinWithFirstColumns() {
-        if (columns.isEmpty() || !read.takesAllColumns()) {
+        if ((columns.isEmpty() && columnCount.isEmpty()) || !read.takesAllColumns()) {
             return false;
         }
         reply.close();
         try {
-            return rejoin(read.columns(columns));
+            return rejoin(read.columns(columns.isEmpty() ? firstColumns(columnCount.orElseThrow()) : columns));
         } catch (TidemarkException e) {
             // The caller never named these columns, so what it hears of is the cut.
             return false;
         }
     }
 
+    /** A download does not parse its reply. But columns are added at the end, so it had the first of today's. */
+    private List<String> firstColumns(long count) {
+        return firstRow(read.pinnedAt(instant))
+                .path("columns")
+                .valueStream()
+                .limit(count)
+                .map(column -> column.path("name").asText())
+                .toList();
+    }
+
+    private JsonNode firstRow(Read asked) {
+        return servers.json(call.apply(asked.limit(1)).accepting(MediaType.JSON.contentType()));
+    }
+
     /** The next table of the name may begin with the same rows, but it has no instant from that time. */
     private void requireTimeIsRetained() {
         try {
-            servers.json(call.apply(read.limit(1)).accepting(MediaType.JSON.contentType()));
+            firstRow(read);
         } catch (TidemarkException e) {
             close();
             throw e;

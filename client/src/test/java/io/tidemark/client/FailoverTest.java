@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -179,6 +180,25 @@ class FailoverTest {
         Rows ofALostColumn =
                 table(server(cut(start), wider, error(ErrorCode.INVALID)).url()).scan();
         assertThatThrownBy(ofALostColumn::toList).hasMessageContaining("cut short");
+    }
+
+    @Test
+    void aDownloadGoesOnWithItsOwnColumnsAfterOneWasAdded() throws IOException {
+        HttpHandler first = exchange -> {
+            exchange.getResponseHeaders().add("Tidemark-Columns", "1");
+            cut("a\n1\n").handle(exchange);
+        };
+        HttpHandler names = reply(200, "{\"columns\":[{\"name\":\"a\"},{\"name\":\"b\"}],\"rows\":[]}");
+        FakeServer server = server(first, reply(200, "a,b\n1,\n2,\n"), names, reply(200, "a\n1\n2\n"));
+        ByteArrayOutputStream csv = new ByteArrayOutputStream();
+
+        table(server.url())
+                .index("i")
+                .download(Match.equalTo(1L), Read.latest(), "text/csv")
+                .transferTo(csv);
+
+        assertThat(csv.toString(StandardCharsets.UTF_8)).isEqualTo("a\n1\n2\n");
+        assertThat(server.bodies).last().isEqualTo("{\"equals\":\"1\",\"columns\":[\"a\"],\"at\":7}");
     }
 
     @Test

@@ -48,6 +48,7 @@ final class RowReply {
     /** The rows of a slow {@code lookup} go out as they come, not when a buffer is full. */
     void send(Answer answer, boolean lookup, boolean explain) throws IOException {
         exchange.setHeader(INSTANT_HEADER, Long.toString(answer.instant()));
+        exchange.setHeader("Tidemark-Columns", Integer.toString(answer.columns().size()));
         answer.whenStuckOnALargeRow(exchange::cutIfStalled);
         OutputStream stream = exchange.stream(format.contentType());
         RowOutput output = lookup
