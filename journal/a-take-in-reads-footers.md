@@ -47,6 +47,8 @@ So below feature level 4 a take-in checks what 0.4.0 did, at that cost. My first
 ## What the deferred checks uncovered
 
 - Compaction and settling shared one list of unreadable files. One broken page of a payload column made settling pass over that file, and so held the tail. A failure of a rewrite now keeps only rewrites away.
+- One unreadable value in a column that an index includes left its file as debt for good, and every covered lookup failed on it. An entry now carries a mark in its place, and only a lookup that asks for that value fails. Reading the debt again without that column would have kept the file unindexed.
+  An indexed value gets no mark: it would have no place in the order, so a range would miss its row in silence. Such a file still fails that index's lookups until the row is deleted and purged.
 - An export binds files by itself, and would have cut nanoseconds in silence. Its inventory now says which files are unchecked.
 - Deleting the rows of a broken page did not help, since a scan decoded the pages of dead rows to step over them. The file could never be purged, and the only way out was to give up all its rows. A scan now passes over the pages of a flat column by their headers while all their rows are dead.
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyBuffer {
     static final byte NULL = 0;
     static final byte PRESENT = 1;
+    static final byte UNREADABLE = 2;
     static final byte TERMINATOR = 0;
     static final byte ESCAPE = 1;
     static final int MAX_LONG_PRECISION = 18;
@@ -54,6 +55,10 @@ public final class KeyBuffer {
         KeyBuffer buffer = new KeyBuffer();
         buffer.signedZeros = true;
         return buffer;
+    }
+
+    public static boolean hasFixedWidth(Type type) {
+        return type != Type.Primitive.STRING && type != Type.Primitive.BINARY;
     }
 
     /** @param last whether this is the key's last column */
@@ -88,6 +93,13 @@ public final class KeyBuffer {
             reserve(1);
             bytes[size++] = NULL;
         }
+    }
+
+    /** In place of a value of fixed width that an entry carries, and that its type cannot hold. Only reading it back fails. */
+    public void putUnreadable() {
+        discardUnfinished();
+        reserve(1);
+        bytes[size++] = UNREADABLE;
     }
 
     public void putBoolean(boolean value, boolean last) {

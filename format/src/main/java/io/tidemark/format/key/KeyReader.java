@@ -54,6 +54,14 @@ public final class KeyReader {
         };
     }
 
+    /** Passes the next value and returns true, if it was {@linkplain KeyBuffer#putUnreadable unreadable}. */
+    public boolean skipsUnreadable(Type type, boolean last) {
+        boolean marked = (!last || (rest.remaining() == 1 && KeyBuffer.hasFixedWidth(type)))
+                && bytes[rest.position()] == KeyBuffer.UNREADABLE;
+        rest.position(rest.position() + (marked ? 1 : 0));
+        return marked;
+    }
+
     private int nextInt() {
         return rest.getInt() ^ Integer.MIN_VALUE;
     }

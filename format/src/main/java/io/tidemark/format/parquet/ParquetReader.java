@@ -50,8 +50,9 @@ public final class ParquetReader {
     public KeyScan entries(List<Column> columns, Map<Integer, List<TextFunction>> functions, List<Column> carried) {
         List<Column> all = KeyEncoder.flat(
                 Stream.concat(columns.stream(), carried.stream()).toList());
-        return new KeyScan(
+        KeyScan scan = new KeyScan(
                 file, project(all.stream().map(FieldPaths::asRead).toList()), all, columns.size(), functions);
+        return binding.unchecked() ? scan.markingUnreadable(carried) : scan;
     }
 
     /** Every row, in order, through about 32 MB of buffer and one decoded page for each column. */

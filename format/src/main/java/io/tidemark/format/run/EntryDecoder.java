@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads some columns from the keys of a sorted index's entries, as a scan would give them. Safe to share. */
 public final class EntryDecoder {
+    private static final Object UNREADABLE = new Object();
+
     private final IndexSpec index;
     private final List<Column> wanted;
     private final int[] places;
@@ -26,13 +28,17 @@ public final class EntryDecoder {
         this.endPlace = Arrays.stream(places).max().orElse(-1) + 1;
     }
 
-    /** Throws {@link IllegalArgumentException} for text that is not UTF-8. */
+    /** Throws {@link IllegalArgumentException} for a wanted value that its file held but its type cannot. */
     @SuppressWarnings("NullAway") // Rows hold nulls, though their declared type cannot say so everywhere.
     public Object[] decode(byte[] entry) {
         Object[] row = new Object[places.length];
         if (row.length > 0) {
             Object[] all = values(entry);
             for (int i = 0; i < row.length; i++) {
+                if (UNREADABLE.equals(all[places[i]])) {
+                    throw new IllegalArgumentException(
+                            "column '" + wanted.get(i).name() + "' cannot hold it");
+                }
                 // A followed table's index holds an int as a long.
                 row[i] = wanted.get(i).type() == Type.Primitive.INT && all[places[i]] instanceof Long wide
                         ? (Object) Math.toIntExact(wide)
@@ -60,7 +66,9 @@ public final class EntryDecoder {
 
     private static void read(KeyReader reader, List<Column> columns, @Nullable Object[] values, int first) {
         for (int i = 0; i < columns.size() && first + i < values.length; i++) {
-            values[first + i] = reader.next(columns.get(i).type(), i == columns.size() - 1);
+            Type type = columns.get(i).type();
+            boolean last = i == columns.size() - 1;
+            values[first + i] = reader.skipsUnreadable(type, last) ? UNREADABLE : reader.next(type, last);
         }
     }
 }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.run.EntryDecoder;
+import io.tidemark.format.run.Included;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.wrapper.CountingStore;
@@ -12,13 +16,16 @@ import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -122,6 +129,33 @@ class TakeInTest {
     void nanosecondsFailOnlyTheReadsOfTheirColumn() throws IOException {
         writeLarge(time(2027, 1));
         assertFailsOnlyItsColumn("finer than a microsecond");
+    }
+
+    @Test
+    void anEntryThatCarriesAnUnreadableValueFailsOnlyWhenThatIsAskedFor() throws IOException {
+        AtomicLong ids = new AtomicLong();
+        write(
+                ROWS_OF_A_LARGE_FILE,
+                row -> row.append("at", ids.get() == 7 ? time(2027, 1) : ORDINARY)
+                        .append("id", ids.getAndIncrement()),
+                Map.of());
+        ParquetReader reader = fixture.files.open(takingIn(TakeIn.FEATURE_LEVEL).inspect(NAME, SCHEMA));
+        Column id = SCHEMA.columns().get(0);
+        Column at = SCHEMA.columns().get(2);
+
+        for (List<Column> carried : List.of(List.of(id, at), List.of(at, id))) {
+            IndexSpec index = new IndexSpec(
+                    1, Layout.SORTED, List.of(SCHEMA.columns().get(1)), Included.of(List.of(), carried, List.of()));
+            List<byte[]> entries = new ArrayList<>();
+            index.entries(reader)
+                    .forEach((row, bytes, start, end) -> entries.add(Arrays.copyOfRange(bytes, start, end)));
+            EntryDecoder ofTime = new EntryDecoder(index, List.of(at));
+
+            assertThat(new EntryDecoder(index, List.of(id)).decode(entries.get(7)))
+                    .containsExactly(7L);
+            assertThat(ofTime.decode(entries.get(8))).containsExactly(Instant.parse("2027-01-31T00:00:00Z"));
+            assertThatThrownBy(() -> ofTime.decode(entries.get(7))).hasMessageContaining("'at'");
+        }
     }
 
     @Test

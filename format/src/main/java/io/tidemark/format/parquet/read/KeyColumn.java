@@ -26,6 +26,7 @@ final class KeyColumn {
     private final @Nullable TextMapper functions;
     private final boolean inList;
     private final boolean last;
+    private boolean marksUnreadable;
     private final KeyBuffer keys;
     /** The encoded dictionary, or the one key of a constant. */
     private final KeyBuffer known;
@@ -61,6 +62,11 @@ final class KeyColumn {
             known.endKey();
             longestKnown = known.sizeInBytes();
         }
+    }
+
+    /** For a carried column, in which one value that cannot be read must not cost the whole file its entries. */
+    void markUnreadable() {
+        marksUnreadable = true;
     }
 
     void start(GroupScan.OpenGroup group, int row) {
@@ -226,7 +232,9 @@ final class KeyColumn {
     private void convert(PageStream stream, int from, int to, KeyBuffer target) {
         Conversion conversion = Objects.requireNonNull(flat).conversion();
         try {
-            if (functions == null) {
+            if (marksUnreadable) {
+                convertOrMark(conversion, stream.page().values(), from, to, target);
+            } else if (functions == null) {
                 conversion.keys(stream.page().values(), from, to, target, last);
             } else {
                 unmapped.clear();
@@ -235,6 +243,19 @@ final class KeyColumn {
             }
         } catch (RuntimeException e) {
             throw Cursor.unfit(stream, e);
+        }
+    }
+
+    private void convertOrMark(Conversion conversion, PlainValues values, int from, int to, KeyBuffer target) {
+        for (int i = from; i < to; i++) {
+            int start = values.start(i);
+            int length = values.length(i);
+            try {
+                conversion.key(values.bytes(), start, length, target, last);
+            } catch (RuntimeException unfit) {
+                target.putUnreadable();
+            }
+            target.endKey();
         }
     }
 

@@ -48,6 +48,16 @@ public final class KeyScan {
         }
     }
 
+    /** For a file whose values nobody has checked. Only nodes of the level that has such files know the mark. */
+    public KeyScan markingUnreadable(List<Column> carried) {
+        for (int i = 0; i < carried.size(); i++) {
+            if (KeyBuffer.hasFixedWidth(carried.get(i).type())) {
+                columns.get(keyColumns + i).markUnreadable();
+            }
+        }
+        return this;
+    }
+
     /** Reads the stored bytes now, if they are this few, so that {@link #run} need not wait for the store. */
     public KeyScan preload(long maxBytes) {
         groups.preload(maxBytes);
