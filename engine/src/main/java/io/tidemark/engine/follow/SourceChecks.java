@@ -89,11 +89,31 @@ final class SourceChecks {
         }
     }
 
+    /**
+     * Whether the table may rest. A small one's terms are shorter than any pause, so it is compared once in each retention. A large
+     * one stays awake through the pause.
+     */
+    boolean allowRest() {
+        TableState state = term.state();
+        long now = term.scheduler().nanoTime();
+        if (isSmall(state) && hasChanged(state) && recordedIn(state) < state.horizon()) {
+            dueNanos = now;
+            return false;
+        }
+        return !running.get()
+                && doubted.get() == NONE
+                && !doubtsHistory(state)
+                && (isSmall(state) || (!hasChanged(state) && now - dueNanos >= 0));
+    }
+
+    private boolean hasChanged(TableState state) {
+        return state.snapshots().lastKey() > Math.max(comparedAt, recordedIn(state));
+    }
+
     private boolean isDue(TableState state) {
         long now = term.scheduler().nanoTime();
-        boolean changed = state.snapshots().lastKey() > Math.max(comparedAt, recordedIn(state));
         return now - retryNanos >= 0
-                && (doubted.get() != NONE || doubtsHistory(state) || (changed && now - dueNanos >= 0));
+                && (doubted.get() != NONE || doubtsHistory(state) || (hasChanged(state) && now - dueNanos >= 0));
     }
 
     /** Nodes below level 4 believed writers' counts, so a table is compared once more when the last of them has gone. */
