@@ -3,7 +3,9 @@ package io.tidemark.engine.plan;
 import io.tidemark.format.schema.Column;
 import java.util.List;
 
-/** A condition on one flat column or struct's field, in the order of its index keys. The column is known by its id. */
+/** A condition on one flat column or struct's field, in the order of its index keys. The column is known by its id.
+ * On a followed table, {@link OneOf} also takes the value of an index's term, such as {@code upper(x)} or {@code xs[]}.
+ */
 public sealed interface ColumnFilter extends Filter {
     Column column();
 

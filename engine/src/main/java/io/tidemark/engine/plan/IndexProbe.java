@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param answered the conditions that went into the lookup
  */
 record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
-    private static final int MAX_KEYS = 100_000;
+    private static final int MAX_KEYS = 250_000;
 
     /** Uses equalities on the index's first columns, then the other conditions on the next one. */
     static Optional<IndexProbe> of(IndexSpec index, List<ColumnFilter> conditions) {
@@ -33,8 +33,15 @@ record IndexProbe(Condition condition, Set<ColumnFilter> answered) {
         for (int term = 0; term < terms.size(); term++) {
             Column column = terms.fields().get(term);
             boolean ordered = terms.keepsOrder(term);
+            Column computed = terms.values().get(term);
+            // Two conditions on a list may be met by different elements.
+            boolean open =
+                    !column.inList() || terms.fields().stream().limit(term).noneMatch(Column::inList);
             List<ColumnFilter> own = conditions.stream()
-                    .filter(condition -> condition.column().id() == column.id() && !column.inList())
+                    .filter(condition -> (condition.column().id() == column.id() && !column.inList())
+                            || (open
+                                    && condition instanceof ColumnFilter.OneOf
+                                    && condition.column().equals(computed)))
                     .filter(condition -> ordered
                             || !(condition instanceof ColumnFilter.From || condition instanceof ColumnFilter.To))
                     .toList();

@@ -23,7 +23,7 @@ final class MatchingRows {
 
     private MatchingRows() {}
 
-    /** The consumer gets a row and the id of its file. */
+    /** The consumer gets a row and its address. */
     static void forEach(RowFiles.Request request, ObjLongConsumer<Object[]> consumer) {
         spareTheKeys(request);
         List<Matches> cover = request.selection().cheapest().orElseThrow();
@@ -46,7 +46,7 @@ final class MatchingRows {
                         for (int i = 0; i < places.length; i++) {
                             row[places[i]] = values[i];
                         }
-                        consumer.accept(row, answer.lastFileId());
+                        consumer.accept(row, answer.lastAddress());
                     }
                 });
             }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.plan;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.lookup.Matches;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
@@ -8,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -36,6 +39,35 @@ public final class Plan {
     /** False if nothing that the table knows was of any use for the filter. */
     public boolean narrows() {
         return selection != null;
+    }
+
+    /** The names of those that find its rows. */
+    public List<String> indexes() {
+        return selection == null
+                ? List.of()
+                : selection
+                        .cheapest()
+                        .filter(cover -> !cover.isEmpty())
+                        .or(() -> selection.covers().stream().findFirst())
+                        .orElse(List.of())
+                        .stream()
+                        .map(matches -> matches.probe().index().name())
+                        .distinct()
+                        .toList();
+    }
+
+    /** How many rows it has, dead ones too. Empty unless indexes find them all, and they are not too many. */
+    public OptionalLong countedRows() {
+        long rows = selection == null ? Matches.MANY : selection.rows();
+        return rows > RowFiles.MOST_ROWS ? OptionalLong.empty() : OptionalLong.of(rows);
+    }
+
+    /** Gives these columns of each live row, with its address. The rows must be {@linkplain #countedRows counted}. */
+    public void forEachRow(List<Column> columns, ObjLongConsumer<Object[]> consumer) {
+        MatchingRows.forEach(
+                new RowFiles.Request(
+                        planner.reader(), planner.state(), planner.at(), Objects.requireNonNull(selection), columns),
+                consumer);
     }
 
     public boolean hasFewRows() {

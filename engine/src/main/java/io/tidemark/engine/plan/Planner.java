@@ -2,14 +2,17 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Matches;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.schema.Values;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,15 +32,25 @@ import org.jspecify.annotations.Nullable;
  * ready indexes.
  */
 public final class Planner {
+    /** Up to here each alternative is narrowed by all its conditions. */
+    private static final int FEW_ALTERNATIVES = 16;
+
     private final TableReader reader;
     private final TableState state;
     private final long at;
+    private final @Nullable Long mostRows;
 
     public Planner(TableReader reader, TableState state, long at) {
+        this(reader, state, at, null);
+    }
+
+    /** @param mostRows how many matches to count, or null for as many as cost less to fetch than a scan */
+    public Planner(TableReader reader, TableState state, long at, @Nullable Long mostRows) {
         state.checkReadable(at);
         this.reader = reader;
         this.state = state;
         this.at = at;
+        this.mostRows = mostRows;
     }
 
     public Plan plan(Filter filter) {
@@ -77,19 +91,46 @@ public final class Planner {
     private @Nullable Selection selectAny(List<Filter> alternatives, @Nullable Selection among) {
         Selection files = among == null ? null : Selection.ofFiles(among.files());
         Selection any = Selection.ofFiles(Set.of());
+        Map<Long, List<KeyRange>> batches = new TreeMap<>();
         for (Filter alternative : alternatives) {
+            if (alternatives.size() > FEW_ALTERNATIVES && addToBatch(alternative, batches)) {
+                continue;
+            }
             if (!(select(alternative, files) instanceof Selection one)) {
                 return among;
             }
             any = any.or(one);
         }
+        for (Map.Entry<Long, List<KeyRange>> batch : batches.entrySet()) {
+            any = any.or(
+                    byIndex(new Probe(state.index(batch.getKey()), new Condition.Encoded(batch.getValue())), files));
+        }
         return both(among, any);
     }
 
-    private @Nullable Selection selectAll(List<Filter> terms, @Nullable Selection among) {
-        List<ColumnFilter> conditions = terms.stream()
+    /** A join on several columns has an alternative for each key. Those that one index answers share a search. */
+    private boolean addToBatch(Filter alternative, Map<Long, List<KeyRange>> byIndexId) {
+        List<Map.Entry<Index, IndexProbe>> probes =
+                probes(conditionsAmong(conjuncts(alternative).toList()));
+        if (probes.size() != 1) {
+            return false;
+        }
+        Index index = probes.getFirst().getKey();
+        byIndexId
+                .computeIfAbsent(index.id(), _ -> new ArrayList<>())
+                .addAll(KeyRanges.of(probes.getFirst().getValue().condition(), index.name(), index.spec())
+                        .ranges());
+        return true;
+    }
+
+    private static List<ColumnFilter> conditionsAmong(List<Filter> terms) {
+        return terms.stream()
                 .flatMap(term -> term instanceof ColumnFilter condition ? Stream.of(condition) : Stream.empty())
                 .toList();
+    }
+
+    private @Nullable Selection selectAll(List<Filter> terms, @Nullable Selection among) {
+        List<ColumnFilter> conditions = conditionsAmong(terms);
         List<Map.Entry<Index, IndexProbe>> probes = probes(conditions);
         Selection few = among == null ? byRecordKey(probes) : null;
         Selection selection = byStatistics(conditions, probes, byPath(conditions, few == null ? among : few));
@@ -155,7 +196,9 @@ public final class Planner {
                                 at,
                                 probe,
                                 id -> among == null || among.files().contains(id),
-                                RowFiles.limitsFor(reader.context(), state, probe, among))));
+                                mostRows == null
+                                        ? RowFiles.limitsFor(reader.context(), state, probe, among)
+                                        : RowFiles.limitsFor(mostRows))));
     }
 
     /** A followed table's manifests have statistics already, and an equality on an index needs none. */

@@ -3,6 +3,7 @@ package io.tidemark.engine.plan;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.TableReader;
@@ -92,6 +93,10 @@ public final class RowFiles {
         FileSet.Totals totals = among == null ? state.files().live() : totalsOf(state, among);
         long counted = Math.clamp(
                 affordableRows(context, totals, probe.index().spec().covering()), Selection.FEW_ROWS, MOST_ROWS);
+        return limitsFor(counted);
+    }
+
+    static MatchFinder.Limits limitsFor(long counted) {
         return new MatchFinder.Limits(counted, 2 * counted + SPARE_ENTRIES);
     }
 
@@ -128,9 +133,10 @@ public final class RowFiles {
 
     private <G> Map<G, List<Object[]>> collect(Request request, LongFunction<G> groupOf, AtomicLong held) {
         Map<G, List<Object[]>> groups = new LinkedHashMap<>();
-        MatchingRows.forEach(request, (row, file) -> {
+        MatchingRows.forEach(request, (row, address) -> {
             hold(row, held);
-            groups.computeIfAbsent(groupOf.apply(file), _ -> new ArrayList<>()).add(row);
+            groups.computeIfAbsent(groupOf.apply(Address.fileId(address)), _ -> new ArrayList<>())
+                    .add(row);
         });
         return groups;
     }

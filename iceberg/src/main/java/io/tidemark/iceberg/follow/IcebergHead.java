@@ -30,7 +30,7 @@ import org.apache.iceberg.types.Types.NestedField;
  * @param place where the table's location leads
  */
 record IcebergHead(TableMetadata metadata, SourceColumns columns, String place, String rules) implements SourceHead {
-    private static final String PLACE = "tidemark-place";
+    static final String PLACE = "tidemark-place";
     private static final String RULES = "tidemark-rules";
 
     IcebergHead(TableMetadata metadata, String place) {
@@ -159,7 +159,7 @@ record IcebergHead(TableMetadata metadata, SourceColumns columns, String place, 
                                         .isPresent()));
     }
 
-    private static JsonNode listingOf(SourceSnapshot snapshot) {
+    static JsonNode listingOf(SourceSnapshot snapshot) {
         return snapshot.listing().isEmpty() ? Json.object() : Json.parse(snapshot.listing());
     }
 

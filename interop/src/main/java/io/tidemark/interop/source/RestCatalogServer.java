@@ -29,6 +29,7 @@ import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.RESTCatalogProperties.SnapshotMode;
 import org.apache.iceberg.rest.RESTSerializers;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.RegisterTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
@@ -210,6 +211,9 @@ public final class RestCatalogServer implements AutoCloseable {
             case "POST /v1/namespaces/db/tables" ->
                 CatalogHandlers.createTable(
                         catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class));
+            case "POST /v1/namespaces/db/register" ->
+                CatalogHandlers.registerTable(
+                        catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), RegisterTableRequest.class));
             default -> {
                 if (!path.endsWith("/metrics")) {
                     throw new NoSuchTableException("There is nothing at %s", path);

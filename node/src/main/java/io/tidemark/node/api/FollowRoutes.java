@@ -13,6 +13,7 @@ import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.node.plan.SourceDirectory;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Retention;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tables that follow an Iceberg table in its own catalog, or a Delta table. */
-record FollowRoutes(NodeContext context, Server server) {
+record FollowRoutes(NodeContext context, Server server, SourceDirectory sources) {
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
@@ -93,6 +94,7 @@ record FollowRoutes(NodeContext context, Server server) {
         Caller caller = new HttpCaller(exchange);
         TableState table = server.createOnce(
                 name, caller, () -> new NewFollowers(context, server).create(name, source, retention, caller));
+        sources.enter(table);
         LOG.info("Table {} with id {} follows {}", table.name(), table.id(), source);
         return Views.of(server).table(table);
     }

@@ -4,10 +4,13 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.iceberg.rest.IcebergCatalog;
+import io.tidemark.node.access.Access;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.node.plan.EnginePlans;
+import io.tidemark.node.plan.SourceDirectory;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.StoreConfig;
@@ -27,6 +30,8 @@ public record ServerApi(
         CommitLatencies latencies = new CommitLatencies(name -> server.knownTables().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst());
+        SourceDirectory sources = new SourceDirectory(context, server, imports);
+        EnginePlans plans = new EnginePlans(context, server, imports, sources);
         List<Route> routes = Stream.of(
                         new TableRoutes(context, server, imports).routes(),
                         new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
@@ -36,13 +41,17 @@ public record ServerApi(
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
                         new UpkeepRoutes(context, server).routes(),
                         new IndexRoutes(server, context.scheduler()).routes(),
-                        new FollowRoutes(context, server).routes(),
+                        new FollowRoutes(context, server, sources).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
                         new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
                                 .routes(),
                         new NodeRoutes(server, transport, context.scheduler(), roster).routes(),
                         new StatusRoutes(server, context.scheduler(), latencies).routes(),
                         List.of(
+                                Route.of("POST", "/v1/plans", Lane.LOOKUP, plans::plan)
+                                        .needing(Access.READ),
+                                Route.json("POST", "/v1/plans/indexes", Lane.LOOKUP, plans::indexes)
+                                        .needing(Access.READ),
                                 Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),
                                 HttpTransport.route(server::handle)))
                 .flatMap(List::stream)

@@ -72,6 +72,102 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/plans/indexes:
+    post:
+      operationId: getIndexesOfSource
+      summary: List the ready indexes of a table that an engine knows by its identity
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [source]
+              properties:
+                source: {$ref: "#/components/schemas/SourceId"}
+      responses:
+        "200":
+          description: With a reason and a message if there are none
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [indexes]
+                properties:
+                  reason: {type: string}
+                  message: {type: string}
+                  indexes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        table: {type: string}
+                        name: {type: string}
+                        layout: {type: string}
+                        fields: {type: array, items: {type: object}, description: The id and the functions of each term}
+                        covered: {type: array, items: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/plans:
+    post:
+      operationId: plan
+      summary: Tell where the rows of a filter are in one snapshot. The reply has all live ones, and may have others.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [source, snapshot_id, filter]
+              properties:
+                source: {$ref: "#/components/schemas/SourceId"}
+                snapshot_id: {type: integer, format: int64}
+                manifest_list: {type: [string, "null"], description: That of an Iceberg snapshot}
+                filter: {$ref: "#/components/schemas/PlanFilter"}
+                columns:
+                  type: array
+                  description: Asks for the rows themselves
+                  items:
+                    type: object
+                    required: [field, type]
+                    properties:
+                      field: {type: integer}
+                      type: {type: string, description: "A flat type, or nested"}
+                estimate: {type: boolean, description: Asks only for counts}
+                max_rows: {type: [integer, "null"], minimum: 0, description: "By default, as many as cost less than a scan"}
+                wait_ms: {type: integer, minimum: 0, default: 1000, description: For a snapshot that is not indexed yet}
+      responses:
+        "200":
+          description: Rows end with the columns _file and _pos, and have the headers Tidemark-Rows, Tidemark-Indexes and Tidemark-Exact-Paths
+          content:
+            application/vnd.apache.parquet: {}
+            application/json:
+              schema:
+                type: object
+                required: [help]
+                properties:
+                  help: {type: string, enum: [none, estimate, files]}
+                  reason: {type: string, enum: [not_followed, snapshot_unknown, no_index, too_many, unavailable]}
+                  message: {type: string}
+                  table: {type: string}
+                  indexes: {type: array, items: {type: string}}
+                  row_count: {type: integer}
+                  file_count: {type: integer}
+                  exact_paths: {type: boolean, description: Each path is letter for letter that in Iceberg's manifests}
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        location: {type: string}
+                        size: {type: integer, format: int64}
+                        rows: {type: integer}
+                        sequence: {type: integer, format: int64}
+                        partition: {type: string}
+                        constants: {type: object}
+                        positions: {type: array, items: {type: integer}, description: "If absent, read the file whole, with its deletes"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/follows/{table}:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
@@ -862,6 +958,30 @@ components:
                 enum: [invalid, unauthorized, forbidden, not_found, exists, not_ready, refused, expired, too_large, damaged, internal, unavailable]
               message: {type: string}
   schemas:
+    SourceId:
+      type: object
+      additionalProperties: false
+      required: [format, id, location]
+      properties:
+        format: {type: string, enum: [iceberg, delta]}
+        id: {type: string, description: Iceberg's UUID or Delta's id}
+        location: {type: string, description: Not percent-encoded}
+    PlanFilter:
+      type: object
+      description: Has and, or, or a field with its type and one condition
+      additionalProperties: false
+      properties:
+        and: {type: array, items: {$ref: "#/components/schemas/PlanFilter"}}
+        or: {type: array, items: {$ref: "#/components/schemas/PlanFilter"}}
+        field: {type: integer, description: Its id}
+        type: {type: string}
+        functions: {type: array, items: {type: string}}
+        in: {type: array, items: {}, description: "With more than 250,000 values it is not used"}
+        prefix: {type: string}
+        from: {}
+        to: {}
+        inclusive: {type: boolean, description: "By default true for from, and false for to"}
+        is_null: {type: boolean}
     Long: {type: integer, format: int64, minimum: 0}
     Texts: {type: array, items: {type: string}}
     Column:

@@ -1,0 +1,153 @@
+package io.tidemark.node.plan;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.plan.Plan;
+import io.tidemark.engine.plan.Planner;
+import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.schema.Column;
+import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Fields;
+import io.tidemark.node.http.Json;
+import io.tidemark.node.http.Pool;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Answers the connectors. A table that cannot help is no error, since the engine then simply scans. */
+public record EnginePlans(NodeContext context, Server server, ImportPolicy allowed, SourceDirectory directory) {
+    private static final long SEARCH_BYTES = 20 << 20;
+
+    public Object indexes(Exchange exchange) {
+        SourceId source = SourceId.in(exchange.fields("source"));
+        List<TableState> tables = Stream.concat(directory.open(source).stream(), directory.stored(source).stream())
+                .distinct()
+                .flatMap(name -> directory.table(name, source).stream())
+                .toList();
+        List<ObjectNode> indexes = tables.stream()
+                .flatMap(table ->
+                        table.indexes().values().stream().filter(Index::ready).map(index -> view(table, index)))
+                .toList();
+        ObjectNode reply = tables.isEmpty()
+                ? NoHelp.notFollowed().json()
+                : indexes.isEmpty()
+                        ? new NoHelp(NoHelp.Reason.NO_INDEX, "The table has no ready index").json()
+                        : Json.object();
+        return reply.putPOJO("indexes", indexes);
+    }
+
+    /** Several tables may follow one source or its copies. The first that can help does. */
+    public void plan(Exchange exchange) throws IOException {
+        Fields request = exchange.fields(
+                "source", "snapshot_id", "manifest_list", "filter", "columns", "estimate", "max_rows", "wait_ms");
+        SourceId source = SourceId.in(request);
+        long id = request.integer("snapshot_id", Long.MIN_VALUE)
+                .orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'snapshot_id'"));
+        QueriedSnapshot snapshot = new QueriedSnapshot(server, context.scheduler(), allowed, source, request, id);
+        NoHelp why = NoHelp.notFollowed();
+        Set<String> tried = new HashSet<>();
+        for (Function<SourceId, List<String>> search :
+                List.<Function<SourceId, List<String>>>of(directory::open, directory::stored)) {
+            for (String name : search.apply(source)) {
+                try {
+                    if (tried.add(name) && directory.table(name, source).orElse(null) instanceof TableState table) {
+                        answer(exchange, request, snapshot, table);
+                        return;
+                    }
+                } catch (NoHelp reason) {
+                    why = reason;
+                } catch (TidemarkException e) {
+                    if (e.code() == ErrorCode.INVALID || exchange.bytesStreamed() > 0) {
+                        throw e;
+                    }
+                    why = new NoHelp(
+                            e.code() == ErrorCode.EXPIRED ? NoHelp.Reason.SNAPSHOT_UNKNOWN : NoHelp.Reason.UNAVAILABLE,
+                            e.getMessage());
+                }
+            }
+        }
+        exchange.sendJson(why.json().put("help", "none"));
+    }
+
+    private void answer(Exchange exchange, Fields request, QueriedSnapshot snapshot, TableState known)
+            throws IOException {
+        Filter filter = IndexedFilter.of(known).parse(request.value("filter").orElseGet(Json::object));
+        if (filter.equals(Filter.EVERY_ROW)) {
+            throw noIndex();
+        }
+        QueriedSnapshot.Found found = snapshot.in(known);
+        TableState table = found.table();
+        if (!table.schema().equals(known.schema())) {
+            answer(exchange, request, snapshot, table);
+            return;
+        }
+        Long mostRows = request.integer("max_rows", 0)
+                .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))
+                .orElse(null);
+        exchange.reserveMemory(Pool.SEARCHES, SEARCH_BYTES);
+        Plan plan = new Planner(server.reader(table), table, found.at(), mostRows).plan(filter);
+        long rows = plan.countedRows().orElse(Long.MAX_VALUE);
+        boolean few = rows <= Objects.requireNonNullElse(mostRows, RowFiles.MOST_ROWS);
+        if (!few && plan.indexes().isEmpty()) {
+            throw noIndex();
+        }
+        if (!few
+                && (request.flag("estimate")
+                        || 2L * plan.candidates().size() > table.files().live().files())) {
+            throw new NoHelp(
+                    NoHelp.Reason.TOO_MANY, "Too many rows match in the index " + String.join(", ", plan.indexes()));
+        }
+        PlanReply reply = new PlanReply(
+                exchange, table, found.at(), plan, new EnginePaths(context.store(), table, snapshot.source(), allowed));
+        if (request.flag("estimate")) {
+            reply.sendEstimate(rows);
+        } else if (!few || request.value("columns").isEmpty() || !reply.sendRows(request.array("columns"))) {
+            reply.sendFiles(few);
+        }
+    }
+
+    private static NoHelp noIndex() {
+        return new NoHelp(NoHelp.Reason.NO_INDEX, "No ready index answers the filter");
+    }
+
+    private static ObjectNode view(TableState table, Index index) {
+        IndexSpec spec = index.spec();
+        IndexTerms terms = spec.terms();
+        ObjectNode view = Json.object()
+                .put("table", table.name())
+                .put("name", index.name())
+                .put("layout", spec.layout().name().toLowerCase(Locale.ROOT));
+        ArrayNode fields = view.putArray("fields");
+        for (int i = 0; i < terms.size(); i++) {
+            fields.addObject()
+                    .put("id", terms.fields().get(i).id())
+                    .putPOJO(
+                            "functions",
+                            terms.functions().getOrDefault(i, List.of()).stream()
+                                    .map(TextFunction::text)
+                                    .toList());
+        }
+        return view.putPOJO(
+                "covered",
+                table.schema().columns().stream()
+                        .filter(column -> spec.covering() && spec.holds(List.of(column)))
+                        .map(Column::id)
+                        .toList());
+    }
+}

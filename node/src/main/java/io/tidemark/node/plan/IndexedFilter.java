@@ -1,0 +1,126 @@
+package io.tidemark.node.plan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.plan.ColumnFilter;
+import io.tidemark.engine.plan.Filter;
+import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.text.JsonValues;
+import io.tidemark.node.http.Fields;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads a request's filter, and keeps the conditions that a table's ready indexes can answer. */
+record IndexedFilter(List<IndexTerms> indexes) {
+    private static final List<String> KINDS = List.of("and", "or", "in", "prefix", "from", "to", "is_null");
+    private static final List<String> FIELDS = Stream.concat(
+                    KINDS.stream(), Stream.of("field", "functions", "type", "inclusive"))
+            .toList();
+
+    static IndexedFilter of(TableState table) {
+        return new IndexedFilter(table.indexes().values().stream()
+                .filter(Index::ready)
+                .map(index -> index.spec().terms())
+                .toList());
+    }
+
+    Filter parse(JsonNode json) {
+        Fields filter = new Fields(json, FIELDS);
+        List<String> kinds =
+                KINDS.stream().filter(kind -> filter.value(kind).isPresent()).toList();
+        if (kinds.size() != 1) {
+            throw ErrorCode.INVALID.error("Invalid filter: give exactly one of " + KINDS + ", not " + kinds);
+        }
+        return switch (kinds.getFirst()) {
+            case "and" ->
+                new Filter.AllOf(filter.array("and").stream()
+                        .map(this::parse)
+                        .filter(term -> !term.equals(Filter.EVERY_ROW))
+                        .toList());
+            case "or" -> {
+                List<Filter> alternatives =
+                        filter.array("or").stream().map(this::parse).toList();
+                yield alternatives.contains(Filter.EVERY_ROW) ? Filter.EVERY_ROW : new Filter.AnyOf(alternatives);
+            }
+            default ->
+                termOf(filter, kinds.getFirst().equals("in"))
+                        .map(term -> condition(kinds.getFirst(), filter, term))
+                        .orElse(Filter.EVERY_ROW);
+        };
+    }
+
+    static long fieldIn(Fields term) {
+        return term.integer("field", 0).orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'field'"));
+    }
+
+    private Optional<Column> termOf(Fields filter, boolean equality) {
+        long id = fieldIn(filter);
+        Type type = widest(Types.parse(filter.text("type")));
+        List<String> functions = filter.optionalTexts("functions").orElse(List.of());
+        Column best = null;
+        int bestPlace = Integer.MAX_VALUE;
+        for (IndexTerms terms : indexes) {
+            for (int place = 0; place < Math.min(terms.size(), bestPlace); place++) {
+                Column field = terms.fields().get(place);
+                if (field.id() != id || !widest(field.type()).equals(type)) {
+                    continue;
+                }
+                if (functions.isEmpty() && !field.inList()) {
+                    return Optional.of(field);
+                }
+                if (equality && joinsAllThat(terms.functions().getOrDefault(place, List.of()), functions)) {
+                    best = terms.values().get(place);
+                    bestPlace = place;
+                }
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    /** Whether texts that are equal under the query's functions are so under the index's. Changes of case do not commute. */
+    private static boolean joinsAllThat(List<TextFunction> ofIndex, List<String> ofQuery) {
+        List<String> names = ofIndex.stream().map(TextFunction::text).toList();
+        return ofQuery.isEmpty() || (names.containsAll(ofQuery) && !names.containsAll(List.of("upper", "lower")));
+    }
+
+    private static Type widest(Type type) {
+        return Following.indexed(new Column(0, "", type, false)).type();
+    }
+
+    private static Filter condition(String kind, Fields filter, Column term) {
+        return switch (kind) {
+            case "in" ->
+                new ColumnFilter.OneOf(
+                        term,
+                        filter.array(kind).stream()
+                                .filter(value -> !value.isNull())
+                                .map(value -> valueOf(term, value))
+                                .toList());
+            case "prefix" ->
+                term.type() == Type.Primitive.STRING
+                        ? new ColumnFilter.Prefix(term, filter.text(kind))
+                        : Filter.EVERY_ROW;
+            case "from" ->
+                new ColumnFilter.From(
+                        term,
+                        valueOf(term, filter.value(kind).orElseThrow()),
+                        !filter.mentions("inclusive") || filter.flag("inclusive"));
+            case "to" ->
+                new ColumnFilter.To(term, valueOf(term, filter.value(kind).orElseThrow()), filter.flag("inclusive"));
+            default -> filter.flag(kind) ? new ColumnFilter.IsNull(term) : Filter.EVERY_ROW;
+        };
+    }
+
+    private static Object valueOf(Column term, JsonNode value) {
+        return Objects.requireNonNull(JsonValues.parseProbe(term.type(), value));
+    }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.node.plan;
+
+import io.tidemark.core.Scheduler;
+import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.follow.Follower;
+import io.tidemark.iceberg.follow.SourcePaths;
+import io.tidemark.node.http.Fields;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.timeline.state.SnapshotIds;
+import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Finds the instant that has exactly the snapshot which an engine reads. */
+record QueriedSnapshot(
+        Server server, Scheduler scheduler, ImportPolicy allowed, SourceId source, Fields request, long id) {
+    private static final long DEFAULT_WAIT_MILLIS = 1000;
+
+    record Found(TableState table, long at) {}
+
+    Found in(TableState first) {
+        // A Delta log that is put back to a backup uses its versions again, and only a look at it can tell.
+        TableState table =
+                first.following() != null && (source.delta() || instantIn(first).isEmpty()) ? caughtUp(first) : first;
+        long at = instantIn(table).orElseThrow(() -> unknown("has expired, is on a branch, or is another copy's"));
+        if (table.following() instanceof Following following && !isSameCopy(following)) {
+            throw unknown("is of another copy of the table");
+        }
+        return new Found(table, at);
+    }
+
+    private boolean isSameCopy(Following following) {
+        if (source.delta()) {
+            // The notes have the id that a replacement has given it.
+            return following.uuid().equals(source.id())
+                    || following.noted().memory().contains("\"" + source.id() + "\"");
+        }
+        SourceSnapshot latest = Objects.requireNonNull(following.position());
+        return request.optionalText("manifest_list")
+                .filter(_ -> latest.id() == id)
+                .map(SourcePaths.manifestListOf(latest)::equals)
+                .orElseGet(() ->
+                        SourceId.placeOf(SourcePaths.placeOf(latest), allowed).equals(source.place(allowed)));
+    }
+
+    private Optional<Long> instantIn(TableState table) {
+        if (Following.lacksDeletes(table)) {
+            return Optional.empty();
+        }
+        long end = table.instant();
+        for (Snapshot snapshot : table.snapshots().descendingMap().values()) {
+            if ((table.following() == null ? SnapshotIds.served(table, snapshot) : snapshot).id() == id) {
+                return Optional.of(end).filter(at -> at >= table.horizon());
+            }
+            end = snapshot.instant() - 1;
+        }
+        return Optional.empty();
+    }
+
+    private TableState caughtUp(TableState table) {
+        long millis = Math.min(request.integer("wait_ms", 0).orElse(DEFAULT_WAIT_MILLIS), Follower.PATIENCE.toMillis());
+        CompletableFuture<?> catchUp = scheduler.start(server.source(table)::catchUp);
+        if (!scheduler.awaitDone(catchUp, Duration.ofMillis(millis))) {
+            throw unknown("is not indexed yet");
+        }
+        scheduler.await(catchUp);
+        return server.reader(table).source().fresh();
+    }
+
+    private NoHelp unknown(String why) {
+        return new NoHelp(NoHelp.Reason.SNAPSHOT_UNKNOWN, (source.delta() ? "Version " : "Snapshot ") + id + " " + why);
+    }
+}
