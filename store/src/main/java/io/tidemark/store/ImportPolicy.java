@@ -10,6 +10,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,23 +19,31 @@ public final class ImportPolicy {
     private final List<String> allowed;
     private final List<String> own;
     private final @Nullable Predicate<String> namedByCatalogs;
+    private final Consumer<String> veto;
 
     /** Links in these places are resolved once, here. {@code own} wins over {@code allowed}. */
     public ImportPolicy(List<URI> allowed, List<URI> own) {
         this.allowed = allowed.stream().map(ImportPolicy::place).toList();
         this.own = own.stream().map(ImportPolicy::place).toList();
         this.namedByCatalogs = null;
+        this.veto = location -> {};
     }
 
-    private ImportPolicy(ImportPolicy forImports, Predicate<String> namedByCatalogs) {
+    private ImportPolicy(ImportPolicy forImports, @Nullable Predicate<String> namedByCatalogs, Consumer<String> veto) {
         this.allowed = forImports.allowed;
         this.own = forImports.own;
         this.namedByCatalogs = namedByCatalogs;
+        this.veto = veto;
     }
 
     /** For the files of followed tables, whose keys may have doubled slashes, and which may lie in further places. */
     public ImportPolicy forSources(Predicate<String> alsoAllowed) {
-        return new ImportPolicy(this, alsoAllowed);
+        return new ImportPolicy(this, alsoAllowed, veto);
+    }
+
+    /** For one caller. The veto is given each location that {@link #check} would return, and may throw. */
+    public ImportPolicy withVeto(Consumer<String> ofCaller) {
+        return new ImportPolicy(this, namedByCatalogs, ofCaller);
     }
 
     /**
@@ -48,6 +57,7 @@ public final class ImportPolicy {
             throw ErrorCode.INVALID.error(
                     "Cannot import " + uri + ": it is in a folder that Tidemark writes and cleans");
         }
+        veto.accept(location);
         return location;
     }
 

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request as its caller's: it checks the caller's access, and puts the name on every change that the request makes. */
-record AuthorizedRequest(Request request, Principal caller) {
+public record AuthorizedRequest(Request request, Principal caller) {
     private static final Logger AUDIT = LoggerFactory.getLogger("io.tidemark.audit");
 
     /** A table's log is trimmed, and goes with the table, so administrators' requests are also in the node's own log. */

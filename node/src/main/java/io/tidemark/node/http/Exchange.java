@@ -54,6 +54,10 @@ public final class Exchange {
         visit.require(access);
     }
 
+    public AuthorizedRequest visit() {
+        return visit;
+    }
+
     public String method() {
         return request.getMethod();
     }
