@@ -2,6 +2,7 @@ package io.tidemark.core;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The allowance of a reader that has no budget and no clear end. A usual file costs it nothing. One that inflates must
@@ -15,10 +16,18 @@ public final class HeapRoom implements Allowance {
 
     private final AtomicLong taken = new AtomicLong();
     private final String user;
+    private final @Nullable String file;
 
     /** @param user what needs the memory, for errors */
     public HeapRoom(String user) {
         this.user = user;
+        this.file = null;
+    }
+
+    /** @param part what of the file needs the memory */
+    public HeapRoom(String part, String file) {
+        this.user = part + " of " + file;
+        this.file = file;
     }
 
     @Override
@@ -28,7 +37,8 @@ public final class HeapRoom implements Allowance {
             throw new NoRoomException(
                     ErrorCode.TOO_LARGE,
                     "Cannot hold " + user + ": it takes over a third of this process's heap of " + (HEAP_BYTES >> 20)
-                            + " MiB. Give the nodes more memory.");
+                            + " MiB. Give the nodes more memory.",
+                    file);
         }
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.

@@ -1,8 +1,8 @@
 package io.tidemark.node;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.store.AbsentStoreException;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.s3.S3Errors;
 import java.time.Duration;
@@ -42,7 +42,7 @@ public final class StoreWait {
                 explain.accept("");
                 return result;
             } catch (TidemarkException e) {
-                if (!S3Errors.mayPass(e) && !FolderStore.isFull(e) && !(e instanceof AbsentStoreException)) {
+                if (!S3Errors.mayPass(e) && !FolderStore.isFull(e) && !StoreFault.is(StoreFault.Kind.AWAY, e)) {
                     throw e;
                 }
                 String reason = WAITING + ". If this goes on, check its address and its free space. " + e.getMessage();

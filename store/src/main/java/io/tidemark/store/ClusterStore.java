@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.health.ClusterHealth;
@@ -91,7 +91,7 @@ public final class ClusterStore implements ObjectStore {
             try {
                 scheduler.await(check);
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+                if (e.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.DENIED, e)) {
                     throw e;
                 }
             }
@@ -281,8 +281,8 @@ public final class ClusterStore implements ObjectStore {
     private static <T> T reading(String location, Supplier<T> read) {
         try {
             return read.get();
-        } catch (DeniedException denied) {
-            throw Locations.isUri(location)
+        } catch (StoreFault denied) {
+            throw denied.kind() == StoreFault.Kind.DENIED && Locations.isUri(location)
                     ? new DamagedObjectException(location, "access to it is denied. " + denied.getMessage(), denied)
                     : denied;
         }

@@ -53,7 +53,7 @@ public final class FolderMark {
     /** A claim alone is a first start that was cut short. */
     static void require(URI address, ObjectStore store) {
         if (isFolder(address) && store.stat(MARK).isEmpty() && !isClaimed(store)) {
-            throw new AbsentStoreException(
+            throw FolderPresence.away(
                     address.toString(),
                     "it holds no cluster",
                     " To start a new cluster there, run: tidemark init " + Locations.pathOf(address.toString()));

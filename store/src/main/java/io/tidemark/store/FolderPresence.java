@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,19 @@ final class FolderPresence {
     FolderPresence(Path root) {
         this.root = root;
         this.claimFile = root.resolve(CLAIM);
+    }
+
+    static StoreFault away(String address, String sign) {
+        return away(address, sign, "");
+    }
+
+    static StoreFault away(String address, String sign, String wayOut) {
+        return new StoreFault(
+                StoreFault.Kind.AWAY,
+                null,
+                "Cannot use the store " + address + ": " + sign + ". Mount its disk, or restore it if it was emptied."
+                        + wayOut,
+                null);
     }
 
     /** Opening a cluster reads each store's claim before all else that it relies on. */
@@ -58,16 +72,16 @@ final class FolderPresence {
         try {
             Optional<FileStatus> status = FileStatus.of(claimFile);
             if (status.isEmpty()) {
-                throw new AbsentStoreException(root.toString(), "its " + CLAIM + " is missing");
+                throw FolderPresence.away(root.toString(), "its " + CLAIM + " is missing");
             }
             if (!status.get().equals(lastSeen)) {
                 if (!Arrays.equals(expected, Files.readAllBytes(claimFile))) {
-                    throw new AbsentStoreException(root.toString(), "another cluster's store is in its place");
+                    throw FolderPresence.away(root.toString(), "another cluster's store is in its place");
                 }
                 lastSeen = status.get();
             }
         } catch (IOException e) {
-            throw FolderStore.failure("read", claimFile.toString(), e);
+            throw FolderStore.failure("look at", claimFile.toString(), e);
         }
     }
 }

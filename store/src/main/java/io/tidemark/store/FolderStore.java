@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Buffers;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +33,7 @@ public final class FolderStore implements ObjectStore {
     /** The JDK keeps a direct buffer per thread that is as large as that thread's largest transfer. */
     static final int TRANSFER_BYTES = 256 * 1024;
 
+    private static final String READ = "read";
     private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded|File too large");
 
     private interface FileCall<T> {
@@ -122,7 +123,7 @@ public final class FolderStore implements ObjectStore {
         } catch (IOException e) {
             throw Files.isDirectory(readable(location))
                     ? new MissingObjectException(location)
-                    : failure("read", location, e);
+                    : failure(READ, location, e);
         }
     }
 
@@ -188,7 +189,7 @@ public final class FolderStore implements ObjectStore {
     @Override
     public Optional<ObjectInfo> stat(String location) {
         Path path = readable(location);
-        return call("read", location, () -> {
+        return call(READ, location, () -> {
             Optional<FileStatus> status = FileStatus.of(path).filter(FileStatus::regular);
             if (status.isPresent() && status.get().links() > 1 && !Locations.isUri(location)) {
                 folders.sync(Objects.requireNonNull(path.getParent()));
@@ -206,7 +207,7 @@ public final class FolderStore implements ObjectStore {
     /** A copy keeps the time of modification and may get the same inode. The time of the last change moves with a chmod too. */
     @Override
     public Optional<String> arrivalOf(String location) {
-        return call("read", location, () -> {
+        return call(READ, location, () -> {
             try {
                 Path path = own(location);
                 BasicFileAttributes top = Files.readAttributes(root, BasicFileAttributes.class);
@@ -298,8 +299,7 @@ public final class FolderStore implements ObjectStore {
 
     static TidemarkException failure(String verb, String location, IOException cause) {
         String message = "Cannot " + verb + " " + location + ": " + cause;
-        return cause instanceof AccessDeniedException
-                ? new DeniedException(message, cause)
-                : ErrorCode.UNAVAILABLE.error(message, cause);
+        StoreFault.Kind kind = cause instanceof AccessDeniedException ? StoreFault.Kind.DENIED : StoreFault.Kind.FAILED;
+        return new StoreFault(kind, verb.equals(READ) ? location : null, message, cause);
     }
 }

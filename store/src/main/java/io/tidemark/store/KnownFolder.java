@@ -35,7 +35,7 @@ public final class KnownFolder {
         String noted = read(dir.resolve(NOTE));
         boolean served = noted.startsWith(address);
         if (served && !noted.equals(address + claimOf(folder)) && !hasLostOnlyItsClaim(folder)) {
-            throw new AbsentStoreException(
+            throw FolderPresence.away(
                     config.main().toString(),
                     "the cluster that this node served there is gone",
                     " To start or join another cluster there, delete " + dir.resolve(NOTE) + ".");

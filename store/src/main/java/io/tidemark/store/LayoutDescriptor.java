@@ -73,7 +73,7 @@ final class LayoutDescriptor {
         if (!hasDescriptor(main)) {
             requireUnused(wanted, stores);
             if (wanted.mustExist()) {
-                throw new AbsentStoreException(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
+                throw FolderPresence.away(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
             }
             requireDistinct(wanted);
             FolderMark.require(wanted.main(), main);
@@ -178,7 +178,7 @@ final class LayoutDescriptor {
     private static TidemarkException unclaimed(URI address) {
         // A folder cannot tell that it was emptied from a disk that is not mounted.
         if (Locations.isFileUri(address.toString())) {
-            return new AbsentStoreException(address.toString(), "its " + CLAIM + " is missing");
+            return FolderPresence.away(address.toString(), "its " + CLAIM + " is missing");
         }
         return emptied(address);
     }

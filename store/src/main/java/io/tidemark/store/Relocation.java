@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.OwnerRecords.Owner;
 import java.net.URI;
@@ -72,7 +72,7 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
             source.get(LayoutDescriptor.CLAIM);
             ofSource = new OwnerRecords(source).owners();
         } catch (TidemarkException e) {
-            if (e instanceof DeniedException && ofTarget.isEmpty()) {
+            if (StoreFault.is(StoreFault.Kind.DENIED, e) && ofTarget.isEmpty()) {
                 throw e;
             }
             // It is lost, as it may be in a restore.

@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ForeignLog.Kind;
 import java.util.List;
@@ -115,8 +115,8 @@ public record TableLogs(ObjectStore store, Predicate<String> mayLookAt) {
         try {
             return look.get();
         } catch (TidemarkException e) {
-            boolean denied = e instanceof DeniedException || e.getCause() instanceof DeniedException;
-            if (e.code() != ErrorCode.INVALID && !denied) {
+
+            if (e.code() != ErrorCode.INVALID && !StoreFault.is(StoreFault.Kind.DENIED, e)) {
                 throw e;
             }
             return nothing;

@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
@@ -72,7 +72,7 @@ public final class Tenancies {
                     scheduler.await(attempt);
                 }
             } catch (TidemarkException e) {
-                if (needed || e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+                if (needed || e.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.DENIED, e)) {
                     throw e;
                 }
             }

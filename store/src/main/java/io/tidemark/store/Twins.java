@@ -2,7 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.ThrottledException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import java.util.function.Supplier;
 
@@ -37,7 +37,8 @@ public final class Twins {
             return fromFirst.get();
         } catch (TidemarkException first) {
             boolean damaged = first instanceof DamagedObjectException;
-            if (!damaged && (first.code() != ErrorCode.UNAVAILABLE || first instanceof ThrottledException)) {
+            if (!damaged
+                    && (first.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.THROTTLED, first))) {
                 throw first;
             }
             try {

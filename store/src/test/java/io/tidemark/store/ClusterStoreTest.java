@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
@@ -60,7 +60,7 @@ class ClusterStoreTest extends StoreContract {
         ObjectStore denying = new ForwardingStore(new MemoryStore()) {
             @Override
             protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-                throw new DeniedException("403", new IllegalStateException());
+                throw new StoreFault(StoreFault.Kind.DENIED, null, "403", new IllegalStateException());
             }
         };
         try (ClusterStore store =
@@ -69,7 +69,8 @@ class ClusterStoreTest extends StoreContract {
                     .isInstanceOf(DamagedObjectException.class)
                     .hasMessageContaining("denied");
             assertThatThrownBy(() -> store.stat("s3://lake/file")).isInstanceOf(DamagedObjectException.class);
-            assertThatThrownBy(() -> store.stat("tables/t/work/x")).isInstanceOf(DeniedException.class);
+            assertThatThrownBy(() -> store.stat("tables/t/work/x"))
+                    .matches(fault -> StoreFault.is(StoreFault.Kind.DENIED, fault));
         }
     }
 

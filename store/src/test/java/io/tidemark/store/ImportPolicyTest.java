@@ -4,8 +4,8 @@ import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
@@ -234,7 +234,8 @@ class ImportPolicyTest {
             @Override
             public List<ObjectInfo> list(String listed, int limit) {
                 if (!listed.startsWith(folder)) {
-                    throw new DeniedException("Access to " + listed + " is denied", new IOException());
+                    throw new StoreFault(
+                            StoreFault.Kind.DENIED, null, "Access to " + listed + " is denied", new IOException());
                 }
                 return super.list(listed, limit);
             }

@@ -7,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.ThrottledException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.store.s3.S3Errors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -195,7 +194,7 @@ class S3BadRepliesTest {
         play(xml(403, "Forbidden"));
         headStatus = 403;
         assertFails(ErrorCode.UNAVAILABLE, "403", () -> store.stat("s3://lake/file"));
-        assertThatThrownBy(() -> store.read(MIDDLE)).isNotInstanceOf(DeniedException.class);
+        assertThatThrownBy(() -> store.read(MIDDLE)).matches(fault -> !StoreFault.is(StoreFault.Kind.DENIED, fault));
     }
 
     @Test
@@ -290,10 +289,10 @@ class S3BadRepliesTest {
         assertThat(store.get("key")).asString().isEqualTo("abcd");
         play(busy);
         assertThatThrownBy(() -> store.get("key"))
-                .isNotInstanceOf(DeniedException.class)
+                .matches(fault -> !StoreFault.is(StoreFault.Kind.DENIED, fault))
                 .matches(S3Errors::mayPass);
         play(xml(400, "<Error><Code>KMS.DisabledException</Code></Error>"));
-        assertThatThrownBy(() -> store.get("key")).isInstanceOf(DeniedException.class);
+        assertThatThrownBy(() -> store.get("key")).matches(fault -> StoreFault.is(StoreFault.Kind.DENIED, fault));
     }
 
     @Test
@@ -329,20 +328,21 @@ class S3BadRepliesTest {
     void aRefusalIsToldApartFromWhatMayPass() {
         script.add(xml(403, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>"));
         assertThatThrownBy(() -> store.read(MIDDLE))
-                .isInstanceOf(DeniedException.class)
+                .matches(fault -> StoreFault.is(StoreFault.Kind.DENIED, fault))
                 .hasMessageContainingAll("s3://bucket/key", "Access Denied");
-        assertThatThrownBy(() -> store.put("key", new byte[1])).isInstanceOf(DeniedException.class);
+        assertThatThrownBy(() -> store.put("key", new byte[1]))
+                .matches(fault -> StoreFault.is(StoreFault.Kind.DENIED, fault));
 
         script.addFirst(xml(403, "<Error><Code>QuotaExceeded</Code></Error>"));
         assertThatThrownBy(() -> store.put("key", new byte[1]))
-                .isNotInstanceOf(DeniedException.class)
+                .matches(fault -> !StoreFault.is(StoreFault.Kind.DENIED, fault))
                 .matches(S3Errors::mayPass);
     }
 
     @Test
     void throttlingIsToldApartFromAFailure() {
         script.add(xml(503, "<Error><Code>SlowDown</Code></Error>"));
-        assertThatThrownBy(() -> store.read(MIDDLE)).isInstanceOf(ThrottledException.class);
+        assertThatThrownBy(() -> store.read(MIDDLE)).matches(fault -> StoreFault.is(StoreFault.Kind.THROTTLED, fault));
     }
 
     @Test

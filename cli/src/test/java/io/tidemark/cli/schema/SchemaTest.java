@@ -125,7 +125,7 @@ class SchemaTest {
         String name = type.getName();
         return (name.startsWith("io.tidemark.engine.") && type.getDeclaredAnnotation(JsonTypeInfo.class) != null)
                 || (name.contains(".Message$") && type.isRecord() && type.getInterfaces().length == 0)
-                || Stream.of(".rpc.Result", ".store.Excerpt", ".store.Slice", "Store$Found")
+                || Stream.of(".rpc.Result", ".rpc.Failure$Cause", ".store.Excerpt", ".store.Slice", "Store$Found")
                         .anyMatch(name::endsWith);
     }
 

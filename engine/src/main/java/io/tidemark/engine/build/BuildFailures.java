@@ -2,8 +2,11 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
+import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
@@ -64,7 +67,7 @@ final class BuildFailures {
         }
         boolean lasting = switch (setback.code()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED ->
-                stuckFor(ReadFaults.isDenialToAWorker(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
+                stuckFor(mayBeADenial(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
             case INTERNAL -> stuckFor(PATIENCE_WITH_THE_UNEXPLAINED);
             default -> {
                 stuckAt = null;
@@ -75,6 +78,13 @@ final class BuildFailures {
             fail(setback);
         }
         throw setback;
+    }
+
+    /** An older worker does not say what kind its refusal is of. */
+    private boolean mayBeADenial(TidemarkException setback) {
+        return StoreFault.is(StoreFault.Kind.DENIED, setback)
+                || (setback.code() == ErrorCode.INVALID
+                        && term.state().header().level() < FeatureLevel.declaredOn(Failure.Cause.class));
     }
 
     /** Faults with progress between them are unrelated, and don't add up. */
@@ -157,7 +167,7 @@ final class BuildFailures {
             read.run();
             return false;
         } catch (TidemarkException here) {
-            if (ReadFaults.isDenial(here)) {
+            if (StoreFault.is(StoreFault.Kind.DENIED, here) || here.code() == ErrorCode.INVALID) {
                 if (stuckFor(PATIENCE_WITH_A_DENIAL)) {
                     return true;
                 }

@@ -1,8 +1,8 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.task.Task;
@@ -62,7 +62,7 @@ public record ListUnnamed(
                     all.size(),
                     null);
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE || e instanceof DeniedException) {
+            if (e.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.DENIED, e)) {
                 throw e;
             }
             return new Found(List.of(), 0, e.getMessage());

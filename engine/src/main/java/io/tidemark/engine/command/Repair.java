@@ -2,10 +2,10 @@ package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
-import io.tidemark.engine.receipts.LostReceipts;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
+import io.tidemark.engine.repair.LostReceipts;
 import io.tidemark.engine.repair.RewrittenFiles;
 import java.time.Duration;
 import java.util.List;

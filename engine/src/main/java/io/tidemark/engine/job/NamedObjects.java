@@ -33,6 +33,14 @@ public final class NamedObjects {
         return of(state, FileQuery.ANY);
     }
 
+    static boolean has(TableState state, String location) {
+        return state.files()
+                        .matching(FileQuery.locatedAt(Set.of(location)))
+                        .findAny()
+                        .isPresent()
+                || of(state, FileQuery.NONE).anyMatch(location::equals);
+    }
+
     /** Those of some locations in the store that it names. */
     public static Set<String> among(TableState state, Collection<String> locations) {
         Set<String> left = new HashSet<>(locations);

@@ -1,7 +1,5 @@
 package io.tidemark.engine.job;
 
-import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
@@ -14,8 +12,6 @@ public final class Quarantine {
 
     private final Scheduler scheduler;
     private final Map<String, Long> sinceNanos = new ConcurrentHashMap<>();
-    /** By their messages, which name a file that is too large for the heap. */
-    private final Map<String, Long> refusalsSinceNanos = new ConcurrentHashMap<>();
 
     public Quarantine(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -24,22 +20,15 @@ public final class Quarantine {
     /** Runs one attempt of the job, and sets aside the object that it fails on. */
     public void watch(Runnable attempt) {
         sinceNanos.values().removeIf(since -> scheduler.since(since).compareTo(TIME) > 0);
-        refusalsSinceNanos.values().removeIf(since -> scheduler.since(since).compareTo(TIME) > 0);
         try {
             attempt.run();
-        } catch (DamagedObjectException damage) {
-            sinceNanos.put(damage.location(), scheduler.nanoTime());
-            throw damage;
         } catch (TidemarkException e) {
-            if (e.code() == ErrorCode.TOO_LARGE) {
-                refusalsSinceNanos.put(e.getMessage(), scheduler.nanoTime());
-            }
+            UnreadableFiles.blamedIn(e).ifPresent(location -> sinceNanos.put(location, scheduler.nanoTime()));
             throw e;
         }
     }
 
     public boolean has(String location) {
-        return sinceNanos.containsKey(location)
-                || refusalsSinceNanos.keySet().stream().anyMatch(message -> message.contains(location + ":"));
+        return sinceNanos.containsKey(location);
     }
 }

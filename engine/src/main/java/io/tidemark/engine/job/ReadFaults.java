@@ -1,10 +1,9 @@
 package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.core.ThrottledException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.store.Locations;
@@ -13,7 +12,6 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +45,6 @@ public final class ReadFaults {
         }
     }
 
-    private static final String WORKER_DENIED = "The store refuses worker ";
     private static final Duration PAUSE = Duration.ofSeconds(2);
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
     private static final int LEAST_LOOKS = 3;
@@ -78,40 +74,18 @@ public final class ReadFaults {
 
     /** Whether a store has failed to give an object, without saying that it is missing or changed. */
     public static boolean isOne(@Nullable Throwable failure) {
-        return failure instanceof TidemarkException error
-                && (error.code() == ErrorCode.UNAVAILABLE || error.code() == ErrorCode.INVALID || isDenial(error))
-                && error.getMessage().contains("Cannot read ");
+        return !(failure instanceof Withheld) && StoreFault.unreadIn(failure).isPresent();
     }
 
-    /** Whether the store has only failed to give the object, in whatever words. Nothing says that it is gone or wrong. */
+    /** Whether the store has only failed to give the object. Nothing says that it is gone or wrong. */
     public static boolean mayComeBack(DamagedObjectException damage) {
-        return damage instanceof Withheld || isOne(damage.getCause());
-    }
-
-    /** A refused look at an imported object is {@code invalid}. */
-    public static boolean isDenial(TidemarkException error) {
-        return error instanceof DeniedException
-                || error.getCause() instanceof DeniedException
-                || error.code() == ErrorCode.INVALID;
-    }
-
-    /** How a worker reports that one of the cluster's own stores has denied it something. */
-    public static TidemarkException denialTo(String worker, DeniedException denial) {
-        return ErrorCode.INVALID.error(WORKER_DENIED + worker + ". " + denial.getMessage(), denial);
-    }
-
-    public static boolean isDenialToAWorker(TidemarkException failure) {
-        return failure.getMessage().contains(WORKER_DENIED);
-    }
-
-    /** Only its text can name the object, since nodes of release 0.3.0 take any failure with a location for damage. */
-    public static Optional<String> namedIn(TidemarkException failure, Stream<String> locations) {
-        return locations.filter(failure.getMessage()::contains).max(Comparator.comparingInt(String::length));
+        return damage instanceof Withheld || StoreFault.behind(damage).isPresent();
     }
 
     /** The damage behind a failure, or else the failure itself. */
     public TidemarkException explained(TidemarkException failure, TableState state) {
-        return isOne(failure) && behind(failure, state).orElse(null) instanceof DamagedObjectException damage
+        return !(failure instanceof DamagedObjectException)
+                        && behind(failure, state).orElse(null) instanceof DamagedObjectException damage
                 ? damage
                 : failure;
     }
@@ -119,7 +93,9 @@ public final class ReadFaults {
     /** The damage behind a failed read, if any. One object is looked into at a time, so an outage costs few requests. */
     public Optional<DamagedObjectException> behind(TidemarkException failure, TableState state) {
         clearedAtNanos.values().removeIf(this::isOld);
-        String location = namedIn(failure, NamedObjects.of(state)).orElse(null);
+        String location = StoreFault.unreadIn(failure)
+                .filter(unread -> NamedObjects.has(state, unread))
+                .orElse(null);
         if (location == null || clearedAtNanos.containsKey(location)) {
             return Optional.empty();
         }
@@ -204,21 +180,21 @@ public final class ReadFaults {
 
     /** A store throttles by prefix, so that it serves other objects proves nothing then. */
     private void requireUnthrottled(Fault fault, String location) {
-        if (fault.error() instanceof ThrottledException throttled) {
-            throw throttled;
+        if (StoreFault.is(StoreFault.Kind.THROTTLED, fault.error())) {
+            throw fault.error();
         }
         try {
             // The reply to a HEAD has no body that could say why it failed.
             node.store().read(new Slice(location, fault.offset(), 1));
         } catch (TidemarkException e) {
-            if (e instanceof ThrottledException) {
+            if (StoreFault.is(StoreFault.Kind.THROTTLED, e)) {
                 throw e;
             }
         }
     }
 
     private Duration timeToProve(Fault fault, String location, List<String> witnesses, Patience patience) {
-        boolean denied = isDenial(fault.error());
+        boolean denied = StoreFault.is(StoreFault.Kind.DENIED, fault.error());
         // A lake's few files may all be rotten, and upkeep loses nothing by passing over them.
         boolean needsNoWitness = witnesses.isEmpty() || (patience == Patience.OF_UPKEEP && Locations.isUri(location));
         if (node.scheduler().map(witnesses, WITNESSES, this::isServed).contains(true)
@@ -246,7 +222,7 @@ public final class ReadFaults {
             }
             return null;
         } catch (TidemarkException e) {
-            return e instanceof DamagedObjectException && !isDenial(e)
+            return e instanceof DamagedObjectException && !StoreFault.is(StoreFault.Kind.DENIED, e)
                     ? null
                     : new Fault(offset, e, node.scheduler().nanoTime());
         }

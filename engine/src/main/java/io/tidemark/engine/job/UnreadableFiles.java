@@ -2,6 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
@@ -125,12 +126,11 @@ public final class UnreadableFiles {
                 + "\nAll else is done. " + advice);
     }
 
-    /** Which of the objects is damaged, or too large for a worker's heap. */
-    public static Optional<String> blamedIn(TidemarkException failure, Stream<String> locations) {
-        if (failure instanceof DamagedObjectException damage) {
-            return locations.filter(damage.location()::equals).findAny();
-        }
-        return failure.code() == ErrorCode.TOO_LARGE ? ReadFaults.namedIn(failure, locations) : Optional.empty();
+    /** The object that is damaged, or too large for a worker's heap. */
+    public static Optional<String> blamedIn(TidemarkException failure) {
+        return failure instanceof DamagedObjectException damage
+                ? Optional.of(damage.location())
+                : NoRoomException.fileTooLargeIn(failure);
     }
 
     /** To try a file again, settling reads all the keys that it has missed. So a look at the file comes first. */
@@ -173,29 +173,20 @@ public final class UnreadableFiles {
     }
 
     private boolean note(TidemarkException failure, boolean wholeRows) {
-        if (failure.code() != ErrorCode.DAMAGED && failure.code() != ErrorCode.TOO_LARGE) {
+        if (!(blamedIn(failure).orElse(null) instanceof String location)) {
             return false;
         }
         List<DataFile> untried = term.confirmedState()
                 .retainedFiles(FileQuery.ANY)
-                .filter(file -> !has(file, wholeRows)
-                        && blamedIn(failure, objectsOf(file)).isPresent())
+                .filter(file -> !has(file, wholeRows) && objectsOf(file).anyMatch(location::equals))
                 .toList();
-        String location = blamedIn(failure, untried.stream().flatMap(UnreadableFiles::objectsOf))
-                .orElse(null);
-        if (location == null) {
+        if (untried.isEmpty()) {
             return false;
         }
+        String advice = failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE;
         for (DataFile file : untried) {
-            if (objectsOf(file).anyMatch(location::equals)) {
-                add(
-                        file,
-                        failure.getMessage(),
-                        !location.equals(file.source().location())
-                                ? ADVICE_ON_DELETES
-                                : failure.code() == ErrorCode.TOO_LARGE ? ADVICE_ON_SIZE : ADVICE,
-                        wholeRows && location.equals(file.source().location()));
-            }
+            boolean itself = location.equals(file.source().location());
+            add(file, failure.getMessage(), itself ? advice : ADVICE_ON_DELETES, wholeRows && itself);
         }
         LOG.warn("Upkeep of table {} passes over a file. {}", term.state().name(), failure.getMessage());
         return true;

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * directory = envelope("TMRD", 1, high:i64le*)               of each page's first digest
  * </pre>
  */
-record RunOfReceipts(NodeContext node, ReceiptRun run) {
+public record RunOfReceipts(NodeContext node, ReceiptRun run) {
     private static final Envelope PAGE = new Envelope("TMRP", 1);
     private static final Envelope DIRECTORY = new Envelope("TMRD", 1);
     private static final int PAGE_KEYS = 1024;
@@ -43,7 +43,7 @@ record RunOfReceipts(NodeContext node, ReceiptRun run) {
     private record DirectoryOf(OwnObject origin) implements CacheKey {}
 
     /** The keys must be in order. */
-    static RunOfReceipts write(NodeContext node, String location, Stream<ReceiptKey> keys, long before) {
+    public static RunOfReceipts write(NodeContext node, String location, Stream<ReceiptKey> keys, long before) {
         LongStream.Builder firsts = LongStream.builder();
         long count = 0;
         try (Upload upload = node.store().upload(location)) {
@@ -103,7 +103,7 @@ record RunOfReceipts(NodeContext node, ReceiptRun run) {
     }
 
     /** Reads every byte, and throws unless it is as written. */
-    void requireWhole() {
+    public void requireWhole() {
         keys().forEachRemaining(_ -> {});
         if (directory().length != pages()) {
             throw new DamagedObjectException(run.location(), "its directory does not match its pages");

@@ -160,8 +160,7 @@ public final class Digests {
             changed.addAll(new Summing(term).sum(batch, Effort.BACKGROUND));
         } catch (TidemarkException failure) {
             putOff(batch.getFirst());
-            UnreadableFiles.blamedIn(
-                            failure, batch.stream().map(file -> file.source().location()))
+            UnreadableFiles.blamedIn(failure)
                     .ifPresent(location -> batch.stream()
                             .filter(file -> file.source().location().equals(location))
                             .forEach(file -> changed.add(file.id())));

@@ -13,6 +13,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 
 /** Expires instants for a repair, but never the one that holds the only sound copy of a compaction's rows. */
@@ -25,7 +26,24 @@ record EarlyExpiry(Term term) {
         }
     }
 
-    void withdraw(List<DataFile> files, Map<Long, ParquetSource> successors) {
+    void giveUp(List<DataFile> files, LossInquiry.Proof proof) {
+        withdraw(
+                files.stream()
+                        .filter(file -> proof.covers(file.source().location()))
+                        .toList(),
+                Map.of());
+    }
+
+    /** No row is lost, since each file comes back as it is now. */
+    void renew(TableState state, Map<Long, ParquetSource> successors) {
+        withdraw(
+                successors.keySet().stream()
+                        .map(id -> Objects.requireNonNull(state.file(id)))
+                        .toList(),
+                successors);
+    }
+
+    private void withdraw(List<DataFile> files, Map<Long, ParquetSource> successors) {
         List<Long> ids = files.stream().map(DataFile::id).toList();
         files.stream()
                 .mapToLong(DataFile::removedAt)

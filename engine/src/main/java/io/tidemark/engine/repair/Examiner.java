@@ -3,6 +3,7 @@ package io.tidemark.engine.repair;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Effort;
@@ -36,15 +37,17 @@ record Examiner(Term term) {
     /** Each batch has its own pin and record, so a long repair keeps its progress and does not hold up cleanup. */
     private static final int FILES_PER_BATCH = 1000;
 
-    /** @param tooLarge no worker has room for it, which says nothing against its bytes */
-    record Finding(DataFile file, Examination examined, boolean tooLarge) {
+    /**
+     * @param tooLarge no worker has room for it, which says nothing against its bytes
+     * @param unseen this server did not find it, so no worker was asked
+     */
+    record Finding(DataFile file, Examination examined, boolean tooLarge, boolean unseen) {
         Finding(DataFile file, Examination examined) {
-            this(file, examined, false);
+            this(file, examined, false, false);
         }
 
         boolean missingFromAFolder() {
-            return Locations.isFileUri(file.source().location())
-                    && examined.problem().equals(MissingObjectException.PROBLEM);
+            return Locations.isFileUri(file.source().location()) && unseen;
         }
     }
 
@@ -67,7 +70,8 @@ record Examiner(Term term) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Effort.REQUESTED.patience())) {
             return Optional.of(job.await(job.run(read, new TaskGroup(Lane.UPKEEP))));
         } catch (TidemarkException e) {
-            if (e instanceof DamagedObjectException || (ReadFaults.isOne(e) && ReadFaults.isDenial(e))) {
+            if (e instanceof DamagedObjectException
+                    || (ReadFaults.isOne(e) && StoreFault.is(StoreFault.Kind.DENIED, e))) {
                 return Optional.empty();
             }
             throw e;
@@ -84,8 +88,9 @@ record Examiner(Term term) {
                 break;
             } catch (TidemarkException failure) {
                 TidemarkException e = term.readFaults().explained(failure, term.state());
-                String location = UnreadableFiles.blamedIn(
-                                e, left.stream().map(file -> file.source().location()))
+                String location = UnreadableFiles.blamedIn(e)
+                        .filter(named -> left.stream()
+                                .anyMatch(file -> file.source().location().equals(named)))
                         .orElseThrow(() -> e);
                 String problem = e instanceof DamagedObjectException damage ? damage.problem() : e.getMessage();
                 List<DataFile> blamed = left.stream()
@@ -94,7 +99,8 @@ record Examiner(Term term) {
                 blamed.forEach(file -> findings.add(new Finding(
                         file,
                         new Examination(Examination.Likeness.OTHER, file.source(), problem),
-                        e.code() == ErrorCode.TOO_LARGE)));
+                        e.code() == ErrorCode.TOO_LARGE,
+                        false)));
                 left.removeAll(blamed);
             }
         }
@@ -151,7 +157,8 @@ record Examiner(Term term) {
                 present.add(file);
             } else {
                 String problem = denied.getOrDefault(file.source().location(), MissingObjectException.PROBLEM);
-                absent.add(new Finding(file, new Examination(Examination.Likeness.OTHER, file.source(), problem)));
+                absent.add(new Finding(
+                        file, new Examination(Examination.Likeness.OTHER, file.source(), problem), false, true));
             }
         }
         return present;

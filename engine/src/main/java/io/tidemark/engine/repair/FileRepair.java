@@ -16,7 +16,6 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -123,12 +122,7 @@ public record FileRepair(Term term) {
                 successors.put(file.id(), finding.examined().found());
             }
         }
-        new EarlyExpiry(term)
-                .withdraw(
-                        successors.keySet().stream()
-                                .map(id -> Objects.requireNonNull(state.file(id)))
-                                .toList(),
-                        successors);
+        new EarlyExpiry(term).renew(state, successors);
     }
 
     private static void report(List<Examiner.Finding> left, boolean anyMayBeRewritten) {

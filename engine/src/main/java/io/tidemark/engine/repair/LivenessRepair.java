@@ -1,7 +1,6 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.settling.RoundsWithout;
@@ -32,11 +31,12 @@ public record LivenessRepair(Term term) {
                         .filter(damage -> !new LostKeys(term).mend(damage.location()))
                         .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
-        // An object that the store only fails to give may come back, but the instants that a new vector expires do not.
-        boolean mayComeBack = damaged.stream().anyMatch(ReadFaults::mayComeBack);
-        if (!lost.isEmpty() && !mayComeBack && state.following() == null) {
+
+        if (!lost.isEmpty()
+                && LossInquiry.proofIn(damaged).orElse(null) instanceof LossInquiry.Proof proof
+                && state.following() == null) {
             try {
-                new LostDeletes(term, lost).remakeVectors();
+                new LostDeletes(term, proof.among(lost)).remakeVectors();
             } catch (DamagedObjectException other) {
                 LOG.warn("The rows of table {} cannot prove its lost deletes. {}", state.name(), other.getMessage());
             }
@@ -58,9 +58,10 @@ public record LivenessRepair(Term term) {
         }
     }
 
-    void giveUp(Set<String> objects) {
+    void giveUp(Set<String> objects, LossInquiry.Proof proof) {
         Following.refuseWrite(term.state());
-        Set<String> lost = stillNeeded(objects.stream().filter(location -> !new LostKeys(term).remake(location)));
+        Set<String> lost = stillNeeded(
+                objects.stream().filter(proof::covers).filter(location -> !new LostKeys(term).remake(location)));
         if (lost.isEmpty()) {
             return;
         }
@@ -69,7 +70,7 @@ public record LivenessRepair(Term term) {
                 term.state().name(),
                 lost);
         term.lostFiles().noteRevival();
-        new LostDeletes(term, lost).giveUp();
+        new LostDeletes(term, proof.among(lost)).giveUp();
         try {
             new RoundsWithout(term, lost).run();
         } finally {

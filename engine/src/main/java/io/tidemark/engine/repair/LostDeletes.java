@@ -1,7 +1,5 @@
 package io.tidemark.engine.repair;
 
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Groups;
@@ -23,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,7 +29,7 @@ import java.util.function.Predicate;
  * Replaces lost vectors and shards of the delete log with what the table's rows prove. The instants of those deletes are
  * lost too, so all earlier instants expire.
  */
-record LostDeletes(Term term, Set<String> lost) {
+record LostDeletes(Term term, LossInquiry.Proof lost) {
     /** Makes those vectors again of which every row is proven dead, so that none comes back. */
     void remakeVectors() {
         replace(false);
@@ -51,7 +48,7 @@ record LostDeletes(Term term, Set<String> lost) {
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
             TableState state = job.snapshot();
             Map<Long, VectorRef> vectors = new TreeMap<>();
-            for (FindSuperseded.Done done : searchOnNewWorkers(job, atAnyCost)) {
+            for (FindSuperseded.Done done : search(job, atAnyCost)) {
                 done.vectors().forEach((id, vector) -> {
                     DataFile file = Objects.requireNonNull(state.file(id));
                     if (atAnyCost
@@ -71,18 +68,6 @@ record LostDeletes(Term term, Set<String> lost) {
             if (atAnyCost) {
                 dropShards(job);
             }
-        }
-    }
-
-    /** Otherwise the request would be repeated in silence for as long as all workers are old. */
-    private List<FindSuperseded.Done> searchOnNewWorkers(Job job, boolean withLog) {
-        try {
-            return search(job, withLog);
-        } catch (TidemarkException e) {
-            throw e.getMessage().contains("cannot read its task")
-                    ? ErrorCode.REFUSED.error(
-                            "This repair needs a worker of the server's release. " + e.getMessage(), e)
-                    : e;
         }
     }
 
@@ -139,11 +124,11 @@ record LostDeletes(Term term, Set<String> lost) {
     }
 
     private boolean isLost(DeleteLogShard shard) {
-        return lost.contains(shard.slice().location());
+        return lost.covers(shard.slice().location());
     }
 
     private boolean lostVector(DataFile file) {
         return file.vector() instanceof VectorRef vector
-                && lost.contains(vector.slice().location());
+                && lost.covers(vector.slice().location());
     }
 }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
@@ -29,7 +29,6 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -43,7 +42,7 @@ class DeniedBuildTest {
         ObjectStore denying = new ForwardingStore(store) {
             @Override
             public void read(Slice slice, String etag, byte[] target, int targetOffset) {
-                throw new DeniedException("Cannot read " + slice.location() + ": Access Denied", new IOException());
+                throw StoreFault.ofRead(StoreFault.Kind.DENIED, slice.location(), "Access Denied");
             }
         };
         try (SystemScheduler scheduler = new SystemScheduler();

@@ -61,7 +61,7 @@ final class EvidenceMutations {
                     "give-up-word",
                     "A file is given up only if the sequencer cannot read it either",
                     "Take the workers' word",
-                    new Edit("GiveUp", "!isDenied(state, file, suspects)", "true")),
+                    new Edit("LossInquiry", "!isDenied(state, file, suspects)", "true")),
             new Mutation(
                     "give-up-denial",
                     "A denial counts as a loss only once it has lasted a minute",
@@ -71,7 +71,7 @@ final class EvidenceMutations {
                     "repair-may-pass",
                     "A plain repair replaces no vector that the store only fails to give",
                     "Replace it, and expire the instants before",
-                    new Edit("LivenessRepair", "&& !mayComeBack", "")),
+                    new Edit("LossInquiry", "ReadFaults::mayComeBack", "_ -> false")),
             new Mutation(
                     "instant-age",
                     "An instant expires only after its retention has passed on monotonic clocks",

@@ -1,8 +1,8 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.simulation.check.Oracle;
@@ -17,7 +17,6 @@ import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +79,7 @@ final class Repairer {
 
     private void giveUp(String file) {
         if (dice.nextBoolean()) {
-            TidemarkException denial = new DeniedException("Cannot read " + file + ": denied", new IOException());
+            TidemarkException denial = StoreFault.ofRead(StoreFault.Kind.DENIED, file, "denied");
             trouble(file, new DamagedObjectException(file, "access to it is denied", denial), dice.millis(200, 15_000));
         }
         try {
@@ -106,7 +105,7 @@ final class Repairer {
                             .map(vector -> vector.slice().location()))
                     .ifPresent(vectors -> trouble(
                             vectors,
-                            ErrorCode.UNAVAILABLE.error("Cannot read " + vectors + ": the reply broke off"),
+                            StoreFault.ofRead(StoreFault.Kind.FAILED, vectors, "the reply broke off"),
                             dice.millis(8000, 25_000)));
         }
         client.execute(new Repair(List.of(), false, dice.nextBoolean()));

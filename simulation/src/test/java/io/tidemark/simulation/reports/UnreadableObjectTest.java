@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.ThrottledException;
+import io.tidemark.core.NoRoomException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Compact;
@@ -66,7 +66,10 @@ class UnreadableObjectTest {
                     .faults()
                     .refuse(
                             Story.workerReads(file),
-                            _ -> ErrorCode.TOO_LARGE.error("Cannot hold the decoded pages of " + file + ": no room"),
+                            _ -> new NoRoomException(
+                                    ErrorCode.TOO_LARGE,
+                                    "Cannot hold the decoded pages of " + file + ": no room",
+                                    file),
                             Duration.ofMinutes(2));
             repair.run();
             story.client.process().sleep(Duration.ofMinutes(2));
@@ -85,7 +88,10 @@ class UnreadableObjectTest {
                     .faults()
                     .refuse(
                             reads(large::equals),
-                            _ -> ErrorCode.TOO_LARGE.error("Cannot hold the decoded pages of " + large + ": no room"),
+                            _ -> new NoRoomException(
+                                    ErrorCode.TOO_LARGE,
+                                    "Cannot hold the decoded pages of " + large + ": no room",
+                                    large),
                             FOR_GOOD);
             story.write(row(1, "again"));
 
@@ -223,7 +229,8 @@ class UnreadableObjectTest {
                     .faults()
                     .refuse(
                             Story.workerStores(".run"),
-                            call -> new DeniedException("Cannot write " + call.subject(), new IOException()),
+                            call -> new StoreFault(
+                                    StoreFault.Kind.DENIED, null, "Cannot write " + call.subject(), new IOException()),
                             Duration.ofSeconds(45));
 
             story.build(Layout.SORTED, "tag");
@@ -240,7 +247,7 @@ class UnreadableObjectTest {
                     .faults()
                     .refuse(
                             reads(file::equals),
-                            _ -> new ThrottledException("Cannot read " + file + ": slow down", new IOException()),
+                            _ -> StoreFault.ofRead(StoreFault.Kind.THROTTLED, file, "slow down"),
                             Duration.ofMinutes(3));
 
             story.build(Layout.SORTED, "tag");
@@ -311,7 +318,7 @@ class UnreadableObjectTest {
                     .faults()
                     .refuse(
                             reads(vector::equals).and(call -> !call.from().startsWith("worker")),
-                            _ -> new DeniedException("Cannot read " + vector + ": Access Denied", new IOException()),
+                            _ -> StoreFault.ofRead(StoreFault.Kind.DENIED, vector, "Access Denied"),
                             Duration.ofMinutes(5));
 
             story.meanwhile(client -> client.execute(giveUp(vector)));
@@ -376,7 +383,7 @@ class UnreadableObjectTest {
                 .faults()
                 .refuse(
                         reads(locations),
-                        call -> ErrorCode.UNAVAILABLE.error("Cannot read " + call.subject() + ": the reply broke off"),
+                        call -> StoreFault.ofRead(StoreFault.Kind.FAILED, call.subject(), "the reply broke off"),
                         duration);
     }
 
@@ -385,7 +392,7 @@ class UnreadableObjectTest {
     }
 
     private static void deny(Story story, String file, Predicate<Call> calls, Duration duration) {
-        TidemarkException denial = new DeniedException("Cannot read " + file + ": Access Denied", new IOException());
+        TidemarkException denial = StoreFault.ofRead(StoreFault.Kind.DENIED, file, "Access Denied");
         story.cluster
                 .faults()
                 .refuse(calls, _ -> new DamagedObjectException(file, "access to it is denied", denial), duration);

@@ -1,8 +1,6 @@
 package io.tidemark.store.s3;
 
-import io.tidemark.core.DeniedException;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.ThrottledException;
+import io.tidemark.core.StoreFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
@@ -10,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
@@ -26,19 +25,27 @@ public final class S3Errors {
 
     private S3Errors() {}
 
-    /** Even a refusal is {@code unavailable}, because an earlier attempt of the same write may have landed. */
     static <T> T call(String verb, S3Address object, Supplier<T> request) {
+        return call(verb, object, null, request);
+    }
+
+    static <T> T read(S3Address object, String location, Supplier<T> request) {
+        return call("read", object, location, request);
+    }
+
+    private static <T> T call(String verb, S3Address object, @Nullable String read, Supplier<T> request) {
         try {
             return request.get();
         } catch (SdkException | UncheckedIOException e) {
-            String message = "Cannot " + verb + " " + object + ": " + e.getMessage();
-            if (e instanceof S3Exception reply && (reply.isThrottlingException() || isKmsBusy(reply))) {
-                throw new ThrottledException(message, e);
-            }
-            throw e instanceof S3Exception reply && denies(reply)
-                    ? new DeniedException(message, e)
-                    : ErrorCode.UNAVAILABLE.error(message, e);
+            throw new StoreFault(kindOf(e), read, "Cannot " + verb + " " + object + ": " + e.getMessage(), e);
         }
+    }
+
+    private static StoreFault.Kind kindOf(RuntimeException failure) {
+        if (failure instanceof S3Exception reply && (reply.isThrottlingException() || isKmsBusy(reply))) {
+            return StoreFault.Kind.THROTTLED;
+        }
+        return failure instanceof S3Exception reply && denies(reply) ? StoreFault.Kind.DENIED : StoreFault.Kind.FAILED;
     }
 
     /** Whether the store was out of reach, overloaded or full, rather than refusing the credentials, the bucket or its certificate. */

@@ -3,6 +3,7 @@ package io.tidemark.store.s3;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
@@ -145,7 +146,7 @@ final class S3Reads {
      * While other reads get through, that is a queue and no outage, so they try again.
      */
     private <T> T outlastingThrottling(S3Address object, String location, Supplier<T> read) {
-        return S3Errors.call("read", object, () -> {
+        return S3Errors.read(object, location, () -> {
             long start = System.nanoTime();
             while (true) {
                 try {
@@ -190,7 +191,7 @@ final class S3Reads {
                 throw ErrorCode.INVALID.error(
                         "Cannot read " + location
                                 + ": access is denied, or it is missing. The nodes need s3:GetObject and s3:ListBucket there.",
-                        e);
+                        new StoreFault(StoreFault.Kind.DENIED, location, e.toString(), e));
             }
             throw e;
         }

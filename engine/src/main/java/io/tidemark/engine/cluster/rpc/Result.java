@@ -4,8 +4,15 @@ import io.tidemark.timeline.log.Smile;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An encoded value, or why there is none. */
+/** An encoded value, or why there is none. A failure's cause takes the value's place, where older nodes do not look. */
 public record Result(byte[] value, @Nullable Failure failure) {
+    public Result {
+        if (failure != null && failure.cause() == null && value.length > 0) {
+            failure = new Failure(
+                    failure.code(), failure.message(), failure.location(), Smile.read(value, Failure.Cause.class));
+        }
+    }
+
     public static Result of(Supplier<?> work) {
         try {
             return new Result(Smile.write(work.get()), null);
@@ -15,7 +22,7 @@ public record Result(byte[] value, @Nullable Failure failure) {
     }
 
     public static Result of(Failure failure) {
-        return new Result(new byte[0], failure);
+        return new Result(failure.cause() == null ? new byte[0] : Smile.write(failure.cause()), failure);
     }
 
     public <R> R get(Class<R> type) {

@@ -1,8 +1,8 @@
 package io.tidemark.engine.cluster.worker;
 
-import io.tidemark.core.DeniedException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.JobCosts;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -10,7 +10,6 @@ import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Machines;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
-import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
@@ -106,8 +105,10 @@ final class ServerLink {
         try {
             Task<?> task = decode(assignment);
             return JobCosts.of(task.getClass().getSimpleName(), () -> task.run(lanes.contextOf(assignment.lane())));
-        } catch (DeniedException e) {
-            throw ReadFaults.denialTo(worker, e);
+        } catch (StoreFault e) {
+            throw e.kind() == StoreFault.Kind.DENIED
+                    ? ErrorCode.INVALID.error("The store refuses worker " + worker + ". " + e.getMessage(), e)
+                    : e;
         }
     }
 

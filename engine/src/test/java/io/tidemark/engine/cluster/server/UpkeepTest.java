@@ -40,6 +40,7 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.log.Smile;
@@ -637,14 +638,22 @@ class UpkeepTest {
         ObjectStore watched = new ForwardingStore(store) {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-                reads.add(slice.location());
-                readStarts.add(slice.slice(0, 0));
+                if (!isOfACommit()) {
+                    reads.add(slice.location());
+                    readStarts.add(slice.slice(0, 0));
+                }
                 Optional.ofNullable(heldBack.get(slice.location())).ifPresent(scheduler::await);
                 super.read(slice, etag, target, targetOffset);
             }
         };
         return new NodeContext(
                 scheduler, watched, new ReadCache(scheduler, 1 << 24), direct, new SimpleMeterRegistry(), settings);
+    }
+
+    /** A commit sends its reads twice and waits for one, so the other may come at any later time. */
+    private static boolean isOfACommit() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(DoubledStore.class.getName())));
     }
 
     /** Deletes the file, makes a commit, and returns with no reads recorded once a job has missed it and ended. */

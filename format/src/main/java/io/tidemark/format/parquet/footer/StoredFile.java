@@ -26,6 +26,6 @@ public record StoredFile(
 
     /** The allowance of one reader of this file's pages. */
     public Allowance heapRoom() {
-        return new HeapRoom("the decoded pages of " + location);
+        return new HeapRoom("the decoded pages", location);
     }
 }

@@ -76,7 +76,7 @@ public record Trailer(String location, long start, byte[] bytes) {
     /** Finds the trailer, given the file's last bytes. */
     public static Trailer find(StoredFile file, long size, byte[] tail) {
         int length = lengthOf(file, size, tail);
-        new HeapRoom("the footer of " + file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
+        new HeapRoom("the footer", file.location()).take((long) DECODED_BYTES_PER_BYTE * length);
         byte[] bytes = new byte[length];
         int known = Math.min(length, tail.length);
         System.arraycopy(tail, tail.length - known, bytes, length - known, known);

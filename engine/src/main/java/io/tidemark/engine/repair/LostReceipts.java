@@ -1,10 +1,13 @@
-package io.tidemark.engine.receipts;
+package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.receipts.ReadReceipts;
+import io.tidemark.engine.receipts.RunOfReceipts;
 import io.tidemark.timeline.change.ReceiptsArchived;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
@@ -19,10 +22,6 @@ import java.util.stream.Stream;
 
 /** Finds runs of receipts that cannot be read, and replaces those that are given up. */
 public record LostReceipts(Term term) {
-    public void read(ReceiptRun run) {
-        new RunOfReceipts(term.node(), run).requireWhole();
-    }
-
     public void requireNone() {
         TableState state = term.confirmedState();
         List<String> problems = state.ledger().runs().stream()
@@ -33,7 +32,7 @@ public record LostReceipts(Term term) {
                                 run.location(),
                                 Set.of(run.location()),
                                 ReadFaults.Patience.OF_UPKEEP,
-                                () -> read(run))
+                                () -> new ReadReceipts(run).run(term.node()))
                         .filter(_ -> term.confirmedState().ledger().runs().contains(run))
                         .stream())
                 .map(DamagedObjectException::getMessage)
@@ -47,19 +46,22 @@ public record LostReceipts(Term term) {
         }
     }
 
-    /**
-     * The new run has every file that is still known to have been committed.
-     *
-     * @param replacedFiles those that a state no longer names
-     */
-    public void giveUp(ReceiptRun lost, Function<TableState, Stream<String>> replacedFiles) {
+    void giveUp(LossInquiry.Proof proof) {
+        term.state().ledger().runs().stream()
+                .filter(run -> proof.covers(run.location()))
+                .forEach(this::replace);
+    }
+
+    /** The new run has every file that is still known to have been committed. */
+    private void replace(ReceiptRun lost) {
         try (Job job = Job.pinned(term, Pin.Kind.REPAIR, Duration.ZERO)) {
             TableState state = job.snapshot();
             Stream<String> kept = state.files()
                     .with(FileTrait.OUTSIDE_STORE)
                     .map(file -> file.source().location());
             // No run may be empty, and nothing can be committed under the lost one's name.
-            Stream<ReceiptKey> keys = Stream.of(kept, replacedFiles.apply(state), Stream.of(lost.location()))
+            Stream<ReceiptKey> keys = Stream.of(
+                            kept, new ReleasedFiles(term.node(), state.paths()).locations(), Stream.of(lost.location()))
                     .flatMap(Function.identity())
                     .map(ReceiptKey::of)
                     .sorted(ReceiptKey.ORDER)
