@@ -59,3 +59,8 @@ The receipt of the condition already existed, so the reply now says `repeated` u
 - A footer's bounds and its count of nulls are believed, as plans believe them.
 
 **Tests.** `DeletesTest` and `DeletionTest`. Two seeds in five have deleters, `DeletionMutations` removes the rules, and the history check prunes a table of its own.
+
+## The guard looked at the spelling
+
+An empty `prefix` was refused by its JSON text. A trial sent `"prefix": [""]`, as a client that always sends arrays would, and every row that had a value was deleted. A space under `no_spaces` got past it too.
+The guard now judges the parsed value, after the term's functions. It stays in the route, since the simulation rightly gives the engine such conditions.

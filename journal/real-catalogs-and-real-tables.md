@@ -13,6 +13,8 @@ Under one reader, a throttling catalog now gets 2.6 requests a second, and a hea
 
 **Glue and Hive.** Iceberg's AWS bundle repeats the SDK that we ship, so only its own classes and the Glue and KMS clients were added, 12 MB. Hive's client needs Hadoop and a dozen old libraries for one call, so we make that call with Thrift's library.
 It has no Kerberos or TLS, and gives way to Iceberg's client if that is on the class path.
+A trial from the release archive found a table in Glue with a hyphen in its name to be "absent". Iceberg's client checks names by Athena's rules before it asks, which helps only whoever creates a table, so that check is now off.
+Signatures that a stand-in verified, and real session credentials from MinIO that could only get objects under one table, worked as they were.
 
 **Vended credentials.** A worker's task has only locations. Sending credentials along would put secrets in messages, and they could expire in a queue. So a server notes in the store which table a place belongs to, and each node asks the catalog itself.
 The client that polls asks for none, or the catalog would mint a token twice a second. A pattern for `--allow` would have served S3 Tables alone, and would have opened those buckets to imports too.

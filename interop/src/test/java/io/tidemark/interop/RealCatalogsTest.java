@@ -127,6 +127,13 @@ class RealCatalogsTest {
     }
 
     @Test
+    void aNameInGlueMayHaveAHyphen() {
+        create("with-hyphen", folder.resolve("lake/with-hyphen").toString(), ownS3);
+        cluster.client.follow("t", "glue", "db.with-hyphen", null);
+        assertThat(cluster.scan("t")).hasSize(1);
+    }
+
+    @Test
     void aNewBucketThatATrustedCatalogNamesNeedsNoRestartAndIsNotOpenToImports() {
         ownS3.createBucket("new--table-s3");
         create("tables", "s3://new--table-s3", ownS3);

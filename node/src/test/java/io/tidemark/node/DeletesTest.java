@@ -144,6 +144,10 @@ class DeletesTest {
 
         people.post("/deletes", request.formatted("'prefix': ''")).invalid();
         people.post("/deletes", request.formatted("'from': ''")).invalid();
+        people.post("/deletes", request.formatted("'prefix': ['']")).invalid();
+        people.post("/deletes", request.formatted("'from': ['']")).invalid();
+        people.post("/deletes", "{'request_id': 'r', 'column': 'no_spaces(name)', 'prefix': ' '}")
+                .invalid();
         people.post("/deletes", request.formatted("'from': '', 'to': 'B'")).ok();
 
         assertThat(people.get("/rows").column("name")).containsExactly("Bo");

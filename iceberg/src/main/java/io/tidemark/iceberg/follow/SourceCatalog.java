@@ -58,6 +58,9 @@ final class SourceCatalog implements AutoCloseable {
     SourceCatalog(String name, Map<String, String> given, Map<String, String> fileIo, StoreFileIO io) {
         this.name = given.getOrDefault("name", name);
         this.io = io;
+        // Iceberg's rule is for the names of new tables. It would call a table with a hyphen absent, without asking
+        // Glue.
+        properties.put("glue.skip-name-validation", "true");
         properties.putAll(given);
         properties.putAll(READ_ONLY);
         // Following needs the whole log of snapshots.

@@ -4,6 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.DeleteWhere;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.format.run.IndexTerms;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
@@ -22,27 +24,32 @@ record DeleteRoutes(Server server) {
 
     private Object delete(Exchange exchange) {
         Fields request = exchange.fields("request_id", "column", "equals", "in", "prefix", "from", "to", "is_null");
-        // It is what a script sends when its variable is unset.
-        for (String field : List.of("prefix", "from")) {
-            if (request.value(field)
-                            .filter(value -> "".equals(value.textValue()))
-                            .isPresent()
-                    && request.value("to").isEmpty()) {
-                throw ErrorCode.INVALID.error(
-                        "Invalid condition: an empty '" + field + "' would delete every row that has a value");
-            }
-        }
         Target target = Target.of(server, exchange);
         String requestId = request.text("request_id");
-        DeleteWhere command = DeleteWhere.of(
-                target.table(),
-                requestId,
-                request.text("column"),
-                columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.table())));
+        String column = request.text("column");
+        DeleteWhere command = DeleteWhere.of(target.table(), requestId, column, columns -> {
+            Condition condition = Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.table()));
+            refuseEmptyStart(condition, IndexTerms.parse(target.table().schema(), List.of(column), "delete by"));
+            return condition;
+        });
         if (target.seen() == null) {
             server.refuseLateCopy(target.table(), command.deletion().claim().requestId());
         }
         long reply = target.execute(command);
         return reply < 0 ? Map.of("instant", -reply, "repeated", true) : Map.of("instant", reply);
+    }
+
+    /** It is what a script sends when its variable is unset. */
+    private static void refuseEmptyStart(Condition condition, IndexTerms terms) {
+        var start = switch (condition) {
+            case Condition.Prefix prefix -> prefix.leading();
+            case Condition.Range range when range.to() == null -> range.from();
+            default -> null;
+        };
+        Object value = start == null ? null : terms.applyTo(start)[0];
+        if ("".equals(value) || (value instanceof byte[] bytes && bytes.length == 0)) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid condition: an empty 'prefix' or 'from' would delete every row that has a value");
+        }
     }
 }
