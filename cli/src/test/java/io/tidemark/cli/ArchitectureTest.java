@@ -1,17 +1,15 @@
 package io.tidemark.cli;
 
-import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.Slice;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.FileSet;
 import java.util.function.Predicate;
@@ -31,10 +29,6 @@ class ArchitectureTest {
             "java\\.lang\\.System\\.(currentTimeMillis|nanoTime)\\(.*|java\\.lang\\.Thread\\.(sleep|start|of).*|java\\.time\\.\\w+\\.now\\(.*"
                     + "|java\\.util\\.(Random|UUID\\.randomUUID|concurrent\\.(ThreadLocalRandom|Executors|Semaphore|CountDownLatch)).*"
                     + "|.*\\.parallel(Stream)?\\(.*|java\\.util\\.concurrent\\.CompletableFuture\\.(join|get|supplyAsync|runAsync)\\(.*");
-
-    /** An interface names its implementations for the wire format, wherever they live. */
-    private static final DescribedPredicate<JavaClass> LISTS_ITS_SUBTYPES =
-            describe("lists its subtypes", type -> type.isAnnotatedWith(JsonSubTypes.class));
 
     @ParameterizedTest
     @CsvSource({
@@ -78,10 +72,12 @@ class ArchitectureTest {
 
     @Test
     void theEngineHasNoCycles() {
-        slices().matching("io.tidemark.engine.(**)")
+        slices().matching("io.tidemark.(**)")
+                .that(describe(
+                        "are the engine's",
+                        (Slice slice) -> slice.getNamePart(1).startsWith("engine")))
                 .should()
                 .beFreeOfCycles()
-                .ignoreDependency(LISTS_ITS_SUBTYPES, alwaysTrue())
                 .check(CLASSES);
     }
 

@@ -13,10 +13,10 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.format.text.InputRules;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.HeaderNote;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -76,7 +76,7 @@ class UnclearInputTest {
                         ownUrl,
                         new ImportPolicy(List.of(), List.of()))) {
             server.start();
-            List<String> notes = List.of(InputRules.EXPECTED_PROPERTY, InputRules.GUESSED_PROPERTY);
+            List<String> notes = List.of(HeaderNote.EXPECTED_COLUMNS.name(), HeaderNote.GUESSED_COLUMNS.name());
             server.execute(table, new AlterTable(new TableAltered(null, Map.of(), notes)));
         }
     }

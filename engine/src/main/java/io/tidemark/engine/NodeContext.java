@@ -3,8 +3,7 @@ package io.tidemark.engine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.build.PieceExchange;
-import io.tidemark.engine.cleanup.AgeMemory;
+import io.tidemark.engine.ages.AgeMemory;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.TakeIn;
@@ -23,7 +22,7 @@ public record NodeContext(
         MeterRegistry metrics,
         Settings settings,
         RunWriter runWriter,
-        PieceExchange pieces,
+        PieceKeepers pieces,
         Sources sources,
         IndexCopies indexCopies,
         AgeMemory ages) {
@@ -49,7 +48,7 @@ public record NodeContext(
                         scheduler,
                         new ParquetFiles(store, scheduler, cache),
                         PieceSpace.inHeap(Math.min(MOST_KEPT_PIECE_BYTES, cache.budgetBytes()))),
-                new PieceExchange(null),
+                new PieceKeepers(scheduler, null),
                 Sources.NONE,
                 new IndexCopies(Scratch.IN_HEAP, cache.budgetBytes(), scheduler));
     }
@@ -62,7 +61,7 @@ public record NodeContext(
             MeterRegistry metrics,
             Settings settings,
             RunWriter runWriter,
-            PieceExchange pieces,
+            PieceKeepers pieces,
             Sources sources,
             IndexCopies indexCopies) {
         this(
@@ -105,7 +104,7 @@ public record NodeContext(
                 metrics,
                 settings,
                 runWriter,
-                new PieceExchange(url),
+                new PieceKeepers(scheduler, url),
                 sources,
                 indexCopies,
                 ages);

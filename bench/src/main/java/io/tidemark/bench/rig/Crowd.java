@@ -5,9 +5,9 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.PieceKeepers;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
-import io.tidemark.engine.build.PieceExchange;
 import io.tidemark.engine.cluster.identity.Proofs;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.source.Sources;
@@ -70,7 +70,7 @@ public final class Crowd implements AutoCloseable {
                             new SimpleMeterRegistry(),
                             Settings.DEFAULT,
                             runs,
-                            new PieceExchange(null),
+                            new PieceKeepers(scheduler, null),
                             Sources.NONE,
                             new IndexCopies(Scratch.IN_HEAP, 0, scheduler)),
                     "crowd-" + i,

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.timeline.log.Smile;
 import java.lang.reflect.Field;
 import java.lang.reflect.Type;
@@ -83,12 +85,16 @@ final class SchemaReader {
         }
     }
 
-    /** A task's type parameter is its reply. */
+    /** The type parameter is the reply. Released schemas leave out that of a request if it travels as one number. */
     private void addVariant(String label, JavaType union, NamedType variant) {
         JavaType type = config.constructType(variant.getType());
         StringBuilder described = new StringBuilder(describe(type));
         for (JavaType reply : type.findTypeParameters(union.getRawClass())) {
-            described.append(" giving ").append(describe(reply));
+            AnnotatedMember value = config.introspect(reply).findJsonValueAccessor();
+            if (!union.hasRawClass(SequencerRequest.class)
+                    || !describe(value == null ? reply : value.getType()).equals("long")) {
+                described.append(" giving ").append(describe(reply));
+            }
         }
         String name = variant.hasName() ? variant.getName() : variant.getType().getSimpleName();
         schema.add(label, "case " + name, described.toString(), FeatureLevel.declaredOn(variant.getType()));

@@ -11,7 +11,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Since;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.HeaderNote;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -102,6 +104,7 @@ class SchemaTest {
                 .withImportOption(new ImportOption.DoNotIncludeTests())
                 .importPackages("io.tidemark.store", "io.tidemark.timeline", "io.tidemark.engine", "io.tidemark.node");
         Map<String, Class<?>> roots = new TreeMap<>();
+        HeaderNote.ALL.forEach(note -> roots.put("note " + note.name(), note.type()));
         for (JavaClass found : classes) {
             Class<?> type = found.reflect();
             for (Field field : type.getDeclaredFields()) {
@@ -115,7 +118,7 @@ class SchemaTest {
             if (type.getName().endsWith(".LayoutDescriptor$Stored")) {
                 roots.put("stored TMLY", type);
             } else if (isMessage(type)) {
-                roots.put("message " + type.getSimpleName(), type);
+                roots.put("message " + (type == SequencerRequest.class ? "Command" : type.getSimpleName()), type);
             }
         }
         return roots;

@@ -42,13 +42,11 @@ public record MergeClippings(
             clippings.addAll(some.clippings());
             keepers.putAll(some.keepers());
         }
-        Shards merged = node.pieces()
-                .merge(
-                        node,
-                        keepers,
-                        (store, prefetch) ->
-                                new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache(), shape)
-                                        .merge(layout, from, to, clippings, output.names(node, "run"))));
+        Shards merged = PieceExchange.merge(
+                node,
+                keepers,
+                (store, prefetch) -> new Shards(new RunMerger(store, prefetch, node.scheduler(), node.cache(), shape)
+                        .merge(layout, from, to, clippings, output.names(node, "run"))));
         if (receipt != null) {
             MergeReceipts.leave(node, receipt, merged);
         }

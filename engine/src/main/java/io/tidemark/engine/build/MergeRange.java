@@ -54,11 +54,8 @@ public record MergeRange(
                         .forEach(shard -> byLocation.put(shard.slice().location(), keeper));
             }
         }
-        return node.pieces()
-                .merge(
-                        node,
-                        byLocation,
-                        (store, prefetch) -> merge(node, InlineBytes.before(store, enclosures), prefetch));
+        return PieceExchange.merge(
+                node, byLocation, (store, prefetch) -> merge(node, InlineBytes.before(store, enclosures), prefetch));
     }
 
     private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {

@@ -36,11 +36,6 @@ public final class PieceExchange {
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(2);
 
     private static final long PATIENCE_NANOS_PER_BYTE = 100;
-    private static final Duration SHUN_TIME = Duration.ofSeconds(30);
-
-    /** With this many, and fewer that answer, a firewall is likely. Finding each of hundreds silent would take longer than the merge. */
-    private static final int MOST_SHUNNED = 8;
-
     private static final int PARALLEL_REQUESTS = 16;
     private static final double BYTES_PER_REQUEST = 2 << 20;
 
@@ -51,18 +46,7 @@ public final class PieceExchange {
         }
     }
 
-    private final @Nullable String url;
-    private final Map<String, Long> shunnedSinceNanos = new ConcurrentHashMap<>();
-    private final Set<String> answering = ConcurrentHashMap.newKeySet();
-
-    /** @param url where this node serves its own pieces, if it does */
-    public PieceExchange(@Nullable String url) {
-        this.url = url;
-    }
-
-    public @Nullable String url() {
-        return url;
-    }
+    private PieceExchange() {}
 
     /** The keeper's end. */
     public static byte[] answer(NodeContext node, byte[] request) {
@@ -74,40 +58,29 @@ public final class PieceExchange {
      *
      * @param keepers the URL of a worker for each piece, by its location, where one is known
      */
-    public <R> R merge(NodeContext node, Map<String, String> keepers, BiFunction<ObjectStore, Prefetch, R> merge) {
+    public static <R> R merge(
+            NodeContext node, Map<String, String> keepers, BiFunction<ObjectStore, Prefetch, R> merge) {
         Copies copies = new Copies(node, keepers);
         try {
             return merge.apply(copies, copies);
         } catch (DamagedObjectException damage) {
             String keeper = keepers.get(damage.location());
             if (keeper != null) {
-                shun(node, keeper);
+                node.pieces().shun(keeper);
             } else if (!copies.ownUsed.contains(damage.location())) {
                 throw damage;
             }
             R merged = merge.apply(node.store(), Prefetch.NONE);
             LOG.warn(
                     "The copy on worker {} differs from the store's. {}",
-                    keeper == null ? url : keeper,
+                    keeper == null ? node.pieces().url() : keeper,
                     damage.getMessage());
             return merged;
         }
     }
 
-    private void shun(NodeContext node, String keeper) {
-        answering.remove(keeper);
-        shunnedSinceNanos.put(keeper, node.scheduler().nanoTime());
-    }
-
-    private boolean mayAsk(NodeContext node, String keeper) {
-        long now = node.scheduler().nanoTime();
-        shunnedSinceNanos.values().removeIf(since -> now - since > SHUN_TIME.toNanos());
-        return !shunnedSinceNanos.containsKey(keeper)
-                && shunnedSinceNanos.size() < Math.max(MOST_SHUNNED, answering.size());
-    }
-
     /** One merge's view of its pieces. */
-    private final class Copies extends ForwardingStore implements Prefetch {
+    private static final class Copies extends ForwardingStore implements Prefetch {
         private final NodeContext node;
         private final Map<String, String> keepers;
         private final Set<String> ownUsed = ConcurrentHashMap.newKeySet();
@@ -157,13 +130,15 @@ public final class PieceExchange {
         /** Null unless another worker is worth asking. */
         private @Nullable String keeperOf(Slice slice) {
             String keeper = keepers.get(slice.location());
-            return keeper == null || keeper.equals(url) || node.cache().ifPresent(Forgotten.of(slice)) != null
+            return keeper == null
+                            || keeper.equals(node.pieces().url())
+                            || node.cache().ifPresent(Forgotten.of(slice)) != null
                     ? null
                     : keeper;
         }
 
         private void fetch(String keeper, List<Read> reads) {
-            if (!mayAsk(node, keeper)) {
+            if (!node.pieces().mayAsk(keeper)) {
                 return;
             }
             long bytes = reads.stream().mapToLong(read -> read.slice().length()).sum();
@@ -175,14 +150,14 @@ public final class PieceExchange {
                                 PieceReply.request(reads),
                                 LEAST_PATIENCE.plusNanos(PATIENCE_NANOS_PER_BYTE * bytes));
             } catch (TidemarkException silent) {
-                shun(node, keeper);
+                node.pieces().shun(keeper);
                 return;
             }
             if (!PieceReply.fill(reads, reply)) {
-                shun(node, keeper);
+                node.pieces().shun(keeper);
                 return;
             }
-            answering.add(keeper);
+            node.pieces().heardFrom(keeper);
             node.metrics().counter(BYTES_FROM_PEERS).increment(reply.length - reads.size());
             reads.stream()
                     .filter(read -> !read.filled())

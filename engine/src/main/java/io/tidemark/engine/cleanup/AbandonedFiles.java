@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.ages.FirstListings;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.ages.FirstListings;
 import io.tidemark.engine.build.SoundPieces;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.NamedObjects;

@@ -2,7 +2,10 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.ages.AgeMemory;
+import io.tidemark.engine.ages.Sightings;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
@@ -27,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>ages/NAME = envelope("TMAG", 1, smile({"millis": {INSTANT: AGE}, "clientFiles": {NAME: AGE}, "staleBuilds": {ID: AGE}}))</pre>
  */
-final class InstantAges {
+public final class InstantAges {
+    private static final int PARALLEL_NOTES = 8;
     private static final Logger LOG = LoggerFactory.getLogger(InstantAges.class);
     private static final Envelope FORMAT = new Envelope("TMAG", 1);
     private static final Duration BETWEEN_NOTES = Duration.ofMinutes(1);
@@ -113,7 +117,7 @@ final class InstantAges {
     }
 
     /** Beside the notes that are there, which the next sequencer joins into one. */
-    static String writeNote(NodeContext node, TablePaths paths, AgeMemory.OfTable memory) {
+    private static String writeNote(NodeContext node, TablePaths paths, AgeMemory.OfTable memory) {
         String location = paths.ages() + node.scheduler().uniqueName();
         Note note = new Note(
                 memory.instants().agesInMillis(),
@@ -121,6 +125,22 @@ final class InstantAges {
                 memory.staleBuilds().agesInMillis());
         node.store().put(location, FORMAT.seal(Smile.write(note)));
         return location;
+    }
+
+    /** For a process that stops, and would take with it what it has measured since each table's last note. */
+    public static void passOnAll(NodeContext node, Lifetime lifetime) {
+        node.scheduler()
+                .map(
+                        node.ages().tableIds(),
+                        PARALLEL_NOTES,
+                        id -> lifetime.attempt("Noting the ages of table " + id, () -> {
+                            TablePaths paths = new TablePaths(id);
+                            // A table that was dropped meanwhile has left an empty folder, which nobody would clean
+                            // again.
+                            if (!node.store().list(paths.root(), 1).isEmpty()) {
+                                writeNote(node, paths, node.ages().of(id));
+                            }
+                        }));
     }
 
     private List<String> readNotes() {

@@ -3,6 +3,7 @@ package io.tidemark.engine.columns;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.Collection;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Keeps a table's {@link InputRules} among its properties. */
+/** Keeps a table's {@link InputRules} in its header. */
 public final class InputProperties {
     private InputProperties() {}
 
@@ -29,8 +30,7 @@ public final class InputProperties {
     public static List<Column> guardedColumns(TableState table) {
         List<Column> columns = table.schema().columns();
         int count = expectedColumns(table.header())
-                .or(() -> Optional.ofNullable(table.header().properties().get(InputRules.EARLIER_PROPERTY))
-                        .map(Integer::valueOf))
+                .or(() -> HeaderNote.EARLIER_COLUMNS.in(table.header()))
                 .orElse(columns.size());
         return columns.stream().limit(replacesRows(table) ? count : 0).toList();
     }
@@ -60,39 +60,36 @@ public final class InputProperties {
     }
 
     private static boolean isStrict(TableState table) {
-        return Boolean.parseBoolean(table.header().properties().get(InputRules.STRICT_PROPERTY));
+        return HeaderNote.EXPECTS_COLUMNS_OF_PROGRAMS.in(table.header()).orElse(false);
     }
 
     /** Empty for a table of an earlier release, which kept no note of the columns that it began with. */
     public static Optional<Integer> expectedColumns(TableHeader table) {
-        return Optional.ofNullable(table.properties().get(InputRules.EXPECTED_PROPERTY))
-                .map(Integer::valueOf);
+        return HeaderNote.EXPECTED_COLUMNS.in(table);
     }
 
     public static TableHeader forNewTable(TableHeader table) {
-        Map<String, String> notes = Map.of(
-                InputRules.EXPECTED_PROPERTY,
-                Integer.toString(table.schema().columns().size()),
-                InputRules.GUESSED_PROPERTY,
-                table.properties().getOrDefault(InputRules.GUESSED_PROPERTY, ""));
-        return table.schema().keyed() ? table.withProperties(table.properties().plusAll(notes)) : table;
+        return table.schema().keyed()
+                ? table.noting(
+                                HeaderNote.EXPECTED_COLUMNS,
+                                table.schema().columns().size())
+                        .noting(
+                                HeaderNote.GUESSED_COLUMNS,
+                                HeaderNote.GUESSED_COLUMNS.in(table).orElse(""))
+                : table;
     }
 
     public static Map<String, String> expecting(TableHeader table, boolean presentColumns) {
         int count = presentColumns && table.schema().keyed()
                 ? table.schema().columns().size()
                 : 0;
-        return Map.of(
-                InputRules.EXPECTED_PROPERTY,
-                Integer.toString(count),
-                InputRules.STRICT_PROPERTY,
-                Boolean.toString(presentColumns));
+        return HeaderNote.EXPECTED_COLUMNS.of(count).plusAll(HeaderNote.EXPECTS_COLUMNS_OF_PROGRAMS.of(presentColumns));
     }
 
     /** Those that were guessed from a file's values or from the names of folders. */
     public static Stream<Column> guessed(TableHeader table) {
-        List<String> ids = List.of(
-                table.properties().getOrDefault(InputRules.GUESSED_PROPERTY, "").split(","));
+        List<String> ids =
+                List.of(HeaderNote.GUESSED_COLUMNS.in(table).orElse("").split(","));
         return table.schema().columns().stream()
                 .filter(column -> ids.contains(Integer.toString(column.id()))
                         || (column.type() == Type.Primitive.LONG
@@ -102,7 +99,7 @@ public final class InputProperties {
     /** Earlier releases kept no note of their guesses, and a wrong one in the key replaces rows. */
     public static List<Column> unconfirmed(TableHeader table) {
         List<Column> guessed = guessed(table).toList();
-        boolean noted = table.properties().containsKey(InputRules.GUESSED_PROPERTY);
+        boolean noted = HeaderNote.GUESSED_COLUMNS.isIn(table);
         List<Column> key = table.schema().keyColumns();
         return table.schema().columns().stream()
                 .filter(column -> guessed.contains(column)
@@ -111,17 +108,15 @@ public final class InputProperties {
     }
 
     public static Map<String, String> guessing(Collection<Column> columns) {
-        return Map.of(InputRules.GUESSED_PROPERTY, idsOf(columns.stream()));
+        return HeaderNote.GUESSED_COLUMNS.of(idsOf(columns.stream()));
     }
 
     public static Map<String, String> declaring(TableHeader table, Collection<Column> declared) {
         Stream<Column> noGuessFromPaths = table.schema().columns().stream()
                 .filter(column -> declared.contains(column) || PathColumns.isDeclared(table.properties(), column.id()));
-        return Map.of(
-                InputRules.GUESSED_PROPERTY,
-                idsOf(unconfirmed(table).stream().filter(column -> !declared.contains(column))),
-                PathColumns.DECLARED,
-                idsOf(noGuessFromPaths));
+        return HeaderNote.GUESSED_COLUMNS
+                .of(idsOf(unconfirmed(table).stream().filter(column -> !declared.contains(column))))
+                .plus(PathColumns.DECLARED, idsOf(noGuessFromPaths));
     }
 
     private static String idsOf(Stream<Column> columns) {

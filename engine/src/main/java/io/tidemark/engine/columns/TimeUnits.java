@@ -10,7 +10,7 @@ import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
-import io.tidemark.timeline.state.SnapshotIds;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.Collection;
 import java.util.HashMap;
@@ -200,8 +200,8 @@ public final class TimeUnits {
     private static boolean isUnchecked(TableState table, DataFile file) {
         return file.source().etag() == null
                 && file.deadRows() < file.rows()
-                && !(table.header().properties().get(SnapshotIds.DERIVED_FROM) instanceof String from
-                        && file.addedAt() >= Long.parseLong(from));
+                && file.addedAt()
+                        < HeaderNote.IDS_DERIVED_FROM.in(table.header()).orElse(Long.MAX_VALUE);
     }
 
     private Map<Use, Long> ofOldFiles(TableState table) {

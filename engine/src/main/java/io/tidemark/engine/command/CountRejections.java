@@ -1,12 +1,20 @@
 package io.tidemark.engine.command;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.Since;
 
 /** Asks for the number that lets a commit in after {@link CommitCopies} has turned it away. */
 @Since(CommitCopies.FEATURE_LEVEL)
-public record CountRejections(long epoch) implements Command {
+public record CountRejections(long epoch) implements SequencerRequest<CountRejections.Rejections> {
+    public record Rejections(@JsonValue long count) {}
+
     @Override
-    public long run(Leadership leader) {
-        return leader.commitCopies().rejectionsIn(epoch);
+    public Rejections answer(Leadership leader) {
+        return new Rejections(leader.commitCopies().rejectionsIn(epoch));
+    }
+
+    @Override
+    public Class<Rejections> replyType() {
+        return Rejections.class;
     }
 }

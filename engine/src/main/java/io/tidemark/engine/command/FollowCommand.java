@@ -1,6 +1,7 @@
 package io.tidemark.engine.command;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.Since;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.timeline.change.FollowingBegun;
@@ -12,8 +13,7 @@ import java.time.Duration;
     @JsonSubTypes.Type(FollowCommand.BeginFollowing.class),
     @JsonSubTypes.Type(FollowCommand.CatchUp.class),
     @JsonSubTypes.Type(FollowCommand.DoubtInstant.class),
-    @JsonSubTypes.Type(FollowCommand.ExplainLostFile.class),
-    @JsonSubTypes.Type(FollowCommand.MeasureLag.class)
+    @JsonSubTypes.Type(FollowCommand.ExplainLostFile.class)
 })
 public interface FollowCommand extends Command {
     /** For a new table. Returns when it has the files of the source's current snapshot. */
@@ -61,11 +61,17 @@ public interface FollowCommand extends Command {
         }
     }
 
-    /** Its reply is not an instant, but milliseconds. */
-    record MeasureLag() implements FollowCommand {
+    record MeasureLag() implements SequencerRequest<MeasureLag.Lag> {
+        public record Lag(@JsonValue long millis) {}
+
         @Override
-        public long run(Leadership leader) {
-            return leader.follower().lag().toMillis();
+        public Lag answer(Leadership leader) {
+            return new Lag(leader.follower().lag().toMillis());
+        }
+
+        @Override
+        public Class<Lag> replyType() {
+            return Lag.class;
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.HeaderNote;
 
 /** Asks a table's sequencer whether a time has passed. If so, it sees to it that no later event gets that time. */
 public final class SequencerClock {
@@ -25,7 +26,7 @@ public final class SequencerClock {
         long now = term.scheduler().nowMillis();
         // Not the clock's own time, which may be far ahead and then be put right.
         if (asked < now) {
-            term.record(TableAltered.passing(asked));
+            term.record(TableAltered.noting(HeaderNote.PASSED_MILLIS, asked));
         } else {
             term.confirmedState();
         }

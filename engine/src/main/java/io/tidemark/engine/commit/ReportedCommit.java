@@ -1,10 +1,12 @@
 package io.tidemark.engine.commit;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.PartToken;
@@ -14,20 +16,31 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A commit whose caller also hears whether its own contents went in. Only the sequencer can tell with no wait. */
-public record ReportedCommit(Commit commit) implements Command {
+public record ReportedCommit(Commit commit) implements SequencerRequest<ReportedCommit.Report> {
     /** @param repeated the request id had committed other parts or files, so these were left out */
     public record Report(long instant, boolean repeated) {
-        /** A command replies with one number, so the sign of the instant carries the rest. */
-        public static Report of(long reply) {
-            return new Report(Math.abs(reply), reply < 0);
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Report decode(long signed) {
+            return new Report(Math.abs(signed), signed < 0);
+        }
+
+        /** It travels as one number, whose sign carries the rest. */
+        @JsonValue
+        long encode() {
+            return repeated ? -instant : instant;
         }
     }
 
     @Override
-    public long run(Leadership leader) {
+    public Report answer(Leadership leader) {
         AtomicBoolean recorded = new AtomicBoolean();
         long instant = commit.run(leader, () -> recorded.set(true));
-        return recorded.get() || instant == CommitCopies.TURNED_AWAY || wentIn(leader, instant) ? instant : -instant;
+        return new Report(instant, !(recorded.get() || instant == CommitCopies.TURNED_AWAY || wentIn(leader, instant)));
+    }
+
+    @Override
+    public Class<Report> replyType() {
+        return Report.class;
     }
 
     @Override

@@ -33,6 +33,7 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -47,7 +48,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -99,11 +99,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */
-    public Taken commit(TableState table, Commit commit, ToLongFunction<ReportedCommit> execute) {
+    public Taken commit(TableState table, Commit commit, Function<ReportedCommit, ReportedCommit.Report> execute) {
         return server.fileRoom().during(FileRoom.weightOf(commit.files()), () -> {
             Checked checked = check(table, commit);
-            ReportedCommit.Report report =
-                    ReportedCommit.Report.of(execute.applyAsLong(new ReportedCommit(checked.commit)));
+            ReportedCommit.Report report = execute.apply(new ReportedCommit(checked.commit));
             if (checked.keys == KeyCheck.PASSED && !report.repeated()) {
                 // Another first import may have come before this one.
                 noteDistinctKeys(server, table, now -> isFirstWrite(now, report.instant()));
@@ -121,7 +120,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         try {
             TableState now = server.reader(table).source().fresh();
             if (DistinctKeys.areInDoubt(now) && !DistinctKeys.areNoted(now) && checked.test(now)) {
-                server.execute(now, new AlterTable(TableAltered.notingDistinctKeys()));
+                server.execute(now, new AlterTable(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true)));
             }
         } catch (TidemarkException e) {
             LOG.warn("Cannot note that the keys of table {} are distinct: {}", table.name(), e.getMessage());

@@ -5,9 +5,9 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.Locations;
-import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class PathLevels {
     static Map<String, String> checkNew(TableState table, List<String> files) {
         Map<String, String> properties = table.header().properties();
         Set<String> passed = new TreeSet<>(
-                List.of(properties.getOrDefault(TableAltered.PASSED_LEVELS, "").split("/")));
+                List.of(HeaderNote.PASSED_LEVELS.in(properties).orElse("").split("/")));
         boolean partitioned = !PathColumns.of(properties).isEmpty();
         boolean grown = false;
         for (String file : files) {
@@ -53,7 +53,7 @@ public final class PathLevels {
                 }
             }
         }
-        return grown ? Map.of(TableAltered.PASSED_LEVELS, String.join("/", passed)) : Map.of();
+        return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
     }
 
     /** The properties of a new table of these files. */
@@ -63,7 +63,7 @@ public final class PathLevels {
                 .map(level -> level.toLowerCase(Locale.ROOT))
                 .distinct()
                 .collect(Collectors.joining("/"));
-        return passed.isEmpty() ? Map.of() : Map.of(TableAltered.PASSED_LEVELS, passed);
+        return passed.isEmpty() ? Map.of() : HeaderNote.PASSED_LEVELS.of(passed);
     }
 
     private static boolean isInRetainedFiles(TableState table, String level) {

@@ -9,8 +9,8 @@ import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.tail.WriteOrder;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.RevivedRows;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,7 +76,7 @@ final class CandidateFinder {
         if (remaining.ranges().isEmpty()) {
             return;
         }
-        if (RevivedRows.mayBeIn(view.state())) {
+        if (HeaderNote.REVIVED_ROWS.isIn(view.state().header())) {
             fill(window);
             return;
         }

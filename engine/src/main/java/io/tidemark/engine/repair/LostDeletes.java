@@ -14,6 +14,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -38,7 +39,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
     /** Rows come back unless a later row with their key is there. */
     void giveUp() {
         // First, so that no state has such rows without the mark.
-        term.record(TableAltered.revivingRows());
+        term.record(TableAltered.noting(HeaderNote.REVIVED_ROWS, true));
         replace(true);
     }
 

@@ -12,6 +12,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -108,7 +109,7 @@ public final class DuplicateReport {
                 && state.files().live().files() > FILES_WORTH_A_NOTE
                 && !DistinctKeys.areNoted(state)
                 && !DistinctKeys.areInDoubt(state)) {
-            term.record(TableAltered.notingDistinctKeys());
+            term.record(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true));
         }
     }
 
@@ -156,7 +157,7 @@ public final class DuplicateReport {
         term.record(new DuplicatesCounted(indexId, count));
         if (count == 0 && !files.isEmpty() && !DistinctKeys.areNoted(state)) {
             // The count goes with its index.
-            term.record(TableAltered.notingDistinctKeys());
+            term.record(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true));
         }
         if (count > 0) {
             LOG.warn("In table {}, {} imported rows repeat the record key of another", state.name(), count);

@@ -116,8 +116,8 @@ class PieceExchangeTest {
         });
         Slice slice = piece.list().getFirst().slice().slice(0, 100);
         for (int i = 0; i < 500; i++) {
-            byte[] read = cutOff.pieces()
-                    .merge(cutOff, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
+            byte[] read =
+                    PieceExchange.merge(cutOff, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
             assertThat(read).isEqualTo(store.read(slice));
         }
         assertThat(calls).hasValue(8);
@@ -179,7 +179,7 @@ class PieceExchangeTest {
         });
         Slice slice = piece.list().getFirst().slice().slice(0, 100);
         for (int i = 0; i < 200; i++) {
-            merger.pieces().merge(merger, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
+            PieceExchange.merge(merger, Map.of(slice.location(), "keeper-" + i), (from, _) -> from.read(slice));
         }
 
         assertThat(mergersStore.count(RequestKind.READ).requests()).isEqualTo(20);

@@ -38,8 +38,8 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Retention;
-import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -223,7 +223,7 @@ class TimeUnitsTest {
 
     /** Leaves the mark that the rise to level 3 leaves on an old table. */
     private void upgradedAfter(long instant) {
-        set(SnapshotIds.DERIVED_FROM, Long.toString(instant + 1));
+        set(HeaderNote.IDS_DERIVED_FROM.name(), Long.toString(instant + 1));
     }
 
     private void set(String property, String value) {

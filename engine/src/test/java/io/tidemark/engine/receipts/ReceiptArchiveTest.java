@@ -13,6 +13,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.NewPartitions;
@@ -219,14 +220,15 @@ class ReceiptArchiveTest {
     }
 
     private void archive(int batch) {
-        server.execute("t", leader -> {
+        server.execute("t", (Command) leader -> {
             new ReceiptArchiver(leader.term(), batch).archiveIfDue(Duration.ZERO);
             return 0;
         });
     }
 
     private long record(Change change) {
-        return server.execute("t", leader -> leader.term().record(change).instant());
+        return server.execute(
+                "t", (Command) leader -> leader.term().record(change).instant());
     }
 
     private void commit(String requestId, String file) {

@@ -3,6 +3,7 @@ package io.tidemark.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
+import io.tidemark.engine.wire.WireTypes;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class WritingTaskTest {
     @Test
     void everyTaskThatHasAnOutputNamesWhatItWrote() {
-        assertThat(kindsOf(Task.class)
+        assertThat(WireTypes.TASKS.stream()
+                        .flatMap(WritingTaskTest::kindsOf)
                         .filter(kind -> Arrays.stream(kind.getRecordComponents())
                                 .anyMatch(component -> component.getType() == Output.class)))
                 .isNotEmpty()

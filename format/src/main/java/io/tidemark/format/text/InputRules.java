@@ -31,14 +31,6 @@ public record InputRules(
         String table, Set<String> guessed, int expectedColumns, Set<Integer> spared, Consumer<Column> onLeftOut) {
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
-    public static final String GUESSED_PROPERTY = "tidemark.guessed-columns";
-    public static final String EXPECTED_PROPERTY = "tidemark.expected-columns";
-
-    /** For a table with no note of its first columns, how many it had before the first was added under level 4. */
-    public static final String EARLIER_PROPERTY = "tidemark.earlier-columns";
-
-    public static final String STRICT_PROPERTY = "tidemark.expects-columns-of-programs";
-
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
     private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{16,300}");
     /** Such numbers are padded only so that they sort, as in {@code month=01} or {@code event_hour=07}. */

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.format.schema.Column;
-import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ public final class ServedProperties {
     public static Map<String, String> of(TableHeader header) {
         Map<String, String> properties = new HashMap<>(header.properties());
         properties.keySet().removeIf(name -> name.startsWith(IcebergSchemas.COMMENT_PREFIX));
-        properties.keySet().removeAll(TableAltered.INTERNAL);
+        properties.keySet().removeAll(HeaderNote.NAMES);
         properties.putAll(fixed(header));
         return properties;
     }
@@ -68,9 +68,7 @@ public final class ServedProperties {
     }
 
     public static void checkRemovable(TableHeader header, String name) {
-        if (fixed(header).containsKey(name)
-                || name.equals(PathColumns.PROPERTY)
-                || TableAltered.INTERNAL.contains(name)) {
+        if (fixed(header).containsKey(name) || name.equals(PathColumns.PROPERTY) || HeaderNote.NAMES.contains(name)) {
             throw ErrorCode.INVALID.error("Cannot remove the table property " + name + ": it is fixed");
         }
     }

@@ -27,7 +27,7 @@ import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.SnapshotTerms;
-import io.tidemark.timeline.state.DistinctKeys;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
@@ -134,9 +134,7 @@ public final class Importer {
                 catalogFiles(header, sources, foreign.files()),
                 true);
         return server.createTable(
-                vacancy,
-                distinct ? header.withProperties(header.properties().plus(DistinctKeys.PROPERTY, "true")) : header,
-                List.of(commit));
+                vacancy, distinct ? header.noting(HeaderNote.DISTINCT_KEYS, true) : header, List.of(commit));
     }
 
     /** False if they are not checked. Iceberg does not enforce its identifier fields, so a table that breaks them is taken too. */

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Alteration;
-import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
 import java.util.Objects;
@@ -55,7 +55,7 @@ record Target(
         return exchange.header(HEADER).isPresent();
     }
 
-    long execute(Command command) {
+    <R> R execute(SequencerRequest<R> command) {
         if (firstSeen != null && command instanceof Alteration repeat) {
             server.refuseIfOvertaken(table, repeat, firstSeen);
         }

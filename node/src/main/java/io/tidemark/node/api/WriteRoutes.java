@@ -156,8 +156,9 @@ record WriteRoutes(
     /** A part names its table. Files do not, so a late copy could add them to a new table of the same name. */
     private NewPartitions.Taken commitByName(Exchange exchange, Commit commit) {
         if (commit.files().isEmpty()) {
-            long reply = server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
-            return new NewPartitions.Taken(ReportedCommit.Report.of(reply), false);
+            ReportedCommit.Report report =
+                    server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
+            return new NewPartitions.Taken(report, false);
         }
         // The name is looked up once, so that the table which lets the files in is the one that gets them.
         Target target = Target.of(server, exchange);

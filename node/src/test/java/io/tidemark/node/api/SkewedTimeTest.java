@@ -13,6 +13,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -150,8 +151,8 @@ class SkewedTimeTest {
         Schema wider = Schemas.withColumn(
                 server.table("t").header().schema(),
                 new ColumnDefinition("c" + columns.incrementAndGet(), "long", false));
-        return server.execute(
-                "t", leader -> leader.term().record(new ColumnAdded(wider)).instant());
+        return server.execute("t", (Command)
+                leader -> leader.term().record(new ColumnAdded(wider)).instant());
     }
 
     private Instant timeOf(long instant) {

@@ -3,8 +3,8 @@ package io.tidemark.timeline.change;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
-import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -42,13 +42,11 @@ public record ColumnAdded(Schema schema) implements Change {
     private static TableHeader notingEarlierColumns(TableHeader table) {
         return table.level() < LEVEL_THAT_NOTES_COLUMNS
                         || !table.schema().keyed()
-                        || table.properties().containsKey(InputRules.EXPECTED_PROPERTY)
-                        || table.properties().containsKey(InputRules.EARLIER_PROPERTY)
+                        || HeaderNote.EXPECTED_COLUMNS.isIn(table)
+                        || HeaderNote.EARLIER_COLUMNS.isIn(table)
                 ? table
-                : table.withProperties(table.properties()
-                        .plus(
-                                InputRules.EARLIER_PROPERTY,
-                                Integer.toString(table.schema().columns().size())));
+                : table.noting(
+                        HeaderNote.EARLIER_COLUMNS, table.schema().columns().size());
     }
 
     private List<Column> addedTo(TableState state) {

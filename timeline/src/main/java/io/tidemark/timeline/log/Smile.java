@@ -27,9 +27,11 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -43,7 +45,15 @@ public final class Smile {
             .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
             .annotationIntrospector(new NewFieldsLeftOut())
             .addModule(persistentCollections())
+            .registerSubtypes(ServiceLoader.load(Subtypes.class, Smile.class.getClassLoader()).stream()
+                    .flatMap(provider -> provider.get().all())
+                    .toList())
             .build();
+
+    /** Names the implementations of interfaces that lie below them, and so cannot name them themselves. */
+    public interface Subtypes {
+        Stream<Class<?>> all();
+    }
 
     /** See {@link Since}. */
     private static final class NewFieldsLeftOut extends JacksonAnnotationIntrospector {

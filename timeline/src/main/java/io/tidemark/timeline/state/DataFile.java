@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param part its place among the parts of the commit that added it
  * @param foldedThrough every commit up to this instant that supersedes one of its rows is in its vector
  * @param registered a writer added it from outside the store, which unlike an import leaves it to compaction
- * @param upserted all its rows are known to come from commits that superseded their keys, so no live one is a duplicate, but for {@link RevivedRows}
+ * @param upserted all its rows are known to come from commits that superseded their keys, so no live one is a duplicate, but for {@link HeaderNote#REVIVED_ROWS}
  */
 public record DataFile(
         long id,

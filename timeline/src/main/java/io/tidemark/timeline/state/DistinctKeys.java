@@ -8,17 +8,15 @@ import java.util.List;
  * it is enough to check that once. Engines leave out groupings and joins on the strength of a key, and so hear of it only then.
  */
 public final class DistinctKeys {
-    /** Set once the first import is known to have left no duplicates. */
-    public static final String PROPERTY = "tidemark.distinct-keys";
-
     private DistinctKeys() {}
 
     public static boolean areInDoubt(TableState state) {
-        return state.schema().keyed() && (RevivedRows.mayBeIn(state) || !(areNoted(state) || showInState(state)));
+        return state.schema().keyed()
+                && (HeaderNote.REVIVED_ROWS.isIn(state.header()) || !(areNoted(state) || showInState(state)));
     }
 
     public static boolean areNoted(TableState state) {
-        return state.header().properties().containsKey(PROPERTY);
+        return HeaderNote.DISTINCT_KEYS.isIn(state.header());
     }
 
     /** The table as Iceberg clients and exports see it. */

@@ -2,10 +2,9 @@ package io.tidemark.timeline.state;
 
 /**
  * The latest time for which a read was answered before any later event existed. No new event may get that time, whatever
- * clock stamps it. It is a property of the table, since every release can read and keep those.
+ * clock stamps it.
  */
 public final class PassedTime {
-    public static final String PROPERTY = "tidemark.passed-millis";
 
     private PassedTime() {}
 
@@ -24,9 +23,7 @@ public final class PassedTime {
     }
 
     private static long recorded(TableState state) {
-        return state.header().properties().get(PROPERTY) instanceof String millis
-                ? Long.parseLong(millis)
-                : Long.MIN_VALUE;
+        return HeaderNote.PASSED_MILLIS.in(state.header()).orElse(Long.MIN_VALUE);
     }
 
     private static long lastEventMillis(TableState state) {

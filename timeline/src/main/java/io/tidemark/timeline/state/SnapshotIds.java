@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * derived. That release shows their instants instead, and so a table's header says from which instant on they are.
  */
 public final class SnapshotIds {
-    public static final String DERIVED_FROM = "tidemark.derived-ids-from";
+
     /** No node at this level shows the instant of a snapshot whose id is derived. */
     public static final int FEATURE_LEVEL = 3;
     /** Part of the stored format. Instants may be higher, and then equal an id only by a chance of one in 2^63. */
@@ -27,20 +27,18 @@ public final class SnapshotIds {
 
     /** Earlier snapshots keep the ids that clients know. */
     public static TableHeader derivedFrom(long instant, TableHeader header) {
-        return areDerived(header)
-                ? header
-                : header.withProperties(header.properties().plus(DERIVED_FROM, Long.toString(instant)));
+        return areDerived(header) ? header : header.noting(HeaderNote.IDS_DERIVED_FROM, instant);
     }
 
     public static boolean areDerived(TableHeader header) {
-        return header.properties().containsKey(DERIVED_FROM);
+        return HeaderNote.IDS_DERIVED_FROM.isIn(header);
     }
 
     /** The snapshot with the id that clients get. Not for a followed table, whose ids are its source's. */
     public static Snapshot served(TableState state, Snapshot stored) {
         if (stored.id() != stored.instant()
-                || !(state.header().properties().get(DERIVED_FROM) instanceof String from)
-                || stored.instant() < Long.parseLong(from)) {
+                || stored.instant()
+                        < HeaderNote.IDS_DERIVED_FROM.in(state.header()).orElse(Long.MAX_VALUE)) {
             return stored;
         }
         return new Snapshot(

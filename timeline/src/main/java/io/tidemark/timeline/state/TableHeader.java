@@ -19,9 +19,6 @@ public record TableHeader(
         boolean dropped,
         TreePMap<String, String> properties,
         int level) {
-    private static final String KEEP_FILES = "tidemark.keep-files";
-    private static final String DROPPED_BY = "tidemark.dropped-by";
-
     public TableHeader {
         level = Math.max(level, FeatureLevel.FIRST);
     }
@@ -44,6 +41,10 @@ public record TableHeader(
         return new TableHeader(id, name, schema, retention, dropped, changed, level);
     }
 
+    public <T> TableHeader noting(HeaderNote<T> note, T value) {
+        return withProperties(properties.plusAll(note.of(value)));
+    }
+
     public TableHeader withSchema(Schema changed) {
         return new TableHeader(id, name, changed, retention, dropped, properties, level);
     }
@@ -54,13 +55,13 @@ public record TableHeader(
 
     /** The header outlives the log, so it keeps the caller. */
     public TableHeader asDropped(boolean keepFiles, @Nullable String caller) {
-        TreePMap<String, String> kept = keepFiles ? properties.plus(KEEP_FILES, "true") : properties;
-        return new TableHeader(
-                id, name, schema, retention, true, caller == null ? kept : kept.plus(DROPPED_BY, caller), level);
+        TableHeader gone = new TableHeader(id, name, schema, retention, true, properties, level);
+        TableHeader kept = keepFiles ? gone.noting(HeaderNote.KEEP_FILES, true) : gone;
+        return caller == null ? kept : kept.noting(HeaderNote.DROPPED_BY, caller);
     }
 
     /** Whether it was dropped with its objects left on the store. */
     public boolean keepsFiles() {
-        return properties.containsKey(KEEP_FILES);
+        return HeaderNote.KEEP_FILES.isIn(this);
     }
 }

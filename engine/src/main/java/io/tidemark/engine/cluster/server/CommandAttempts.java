@@ -3,9 +3,9 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Alteration;
-import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.CountRejections;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.timeline.log.Timeline;
@@ -15,9 +15,12 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of one command that a server sends, attempt by attempt. None undoes what was done after it arrived. */
-final class CommandAttempts {
+final class CommandAttempts<R> {
+    interface ToSequencer {
+        <T> T send(SequencerRequest<T> request);
+    }
 
-    private final Command command;
+    private final SequencerRequest<R> command;
     private final Timeline timeline;
     private final Caller caller;
     private final long sentAt;
@@ -28,7 +31,7 @@ final class CommandAttempts {
     private CommitCopies.Awaited awaited = new CommitCopies.Awaited(0, 0);
 
     /** @param atArrival null if the server has not looked yet */
-    CommandAttempts(Command command, @Nullable TableState atArrival, Timeline timeline, Caller caller) {
+    CommandAttempts(SequencerRequest<R> command, @Nullable TableState atArrival, Timeline timeline, Caller caller) {
         this.command = command;
         this.atArrival = atArrival;
         this.timeline = timeline;
@@ -37,24 +40,26 @@ final class CommandAttempts {
         this.sentAt = Math.min(known.instant(), caller.seenInstant());
     }
 
-    /**
-     * Makes the next attempt.
-     *
-     * @param sequencer runs a command there
-     */
-    long next(ToLongFunction<Command> sequencer) {
-        Command copy = command.asOf(this::stamp);
-        return switch (copy) {
-            case Commit commit -> commit(commit, same -> same, sequencer);
-            case ReportedCommit reported -> commit(reported.commit(), ReportedCommit::new, sequencer);
+    /** Makes the next attempt. */
+    R next(ToSequencer sequencer) {
+        SequencerRequest<?> copy = command.asOf(this::stamp);
+        Object reply = switch (copy) {
+            case Commit commit -> commit(commit, same -> same, Long::longValue, sequencer);
+            case ReportedCommit reported ->
+                commit(reported.commit(), ReportedCommit::new, ReportedCommit.Report::instant, sequencer);
             default -> {
                 checkWanted();
-                yield sequencer.applyAsLong(copy);
+                yield sequencer.send(copy);
             }
         };
+        return command.replyType().cast(reply);
     }
 
-    private long commit(Commit commit, Function<Commit, Command> wrap, ToLongFunction<Command> sequencer) {
+    private <T> T commit(
+            Commit commit,
+            Function<Commit, SequencerRequest<T>> wrap,
+            ToLongFunction<T> instantIn,
+            ToSequencer sequencer) {
         TableState known = timeline.known().state();
         long epoch = known.leader().epoch();
         if (awaited.epoch() != epoch) {
@@ -65,9 +70,9 @@ final class CommandAttempts {
                 || (commit.isOvertaken(0, known.ledger()) && !caller.waiting());
         // Only a look after both numbers are known makes them true.
         checkWanted();
-        long reply;
+        T reply;
         try {
-            reply = sequencer.applyAsLong(wrap.apply(commit.with(awaited)));
+            reply = sequencer.send(wrap.apply(commit.with(awaited)));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 // Or else the client's new try would seem to have come before the rejection.
@@ -75,10 +80,10 @@ final class CommandAttempts {
             }
             throw e;
         }
-        if (reply != CommitCopies.TURNED_AWAY) {
+        if (instantIn.applyAsLong(reply) != CommitCopies.TURNED_AWAY) {
             return reply;
         }
-        long rejections = sequencer.applyAsLong(new CountRejections(epoch));
+        long rejections = sequencer.send(new CountRejections(epoch)).count();
         // The next attempt must know the record of each rejection that it counts.
         timeline.fresh();
         awaited = new CommitCopies.Awaited(epoch, rejections);

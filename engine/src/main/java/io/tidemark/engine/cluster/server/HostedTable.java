@@ -14,6 +14,7 @@ import io.tidemark.engine.command.Guarded;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.ReportDamagedRun;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
@@ -228,7 +229,7 @@ final class HostedTable implements TableSource {
     }
 
     /** Reads must go on while the sequencer is frozen, and most can do without settling. */
-    private boolean notWorthAWait(Command command) {
+    private boolean notWorthAWait(SequencerRequest<?> command) {
         return command instanceof Settle settle && !settle.atAnyCost() && takeovers.sequencerIsSilent();
     }
 
@@ -265,29 +266,29 @@ final class HostedTable implements TableSource {
         }
     }
 
-    long execute(Command command) {
+    <R> R execute(SequencerRequest<R> command) {
         return execute(command, null, Caller.PRESENT);
     }
 
-    long execute(Command command, @Nullable TableState atArrival, Caller caller) {
+    <R> R execute(SequencerRequest<R> command, @Nullable TableState atArrival, Caller caller) {
         if (!usage.beginCommand()) {
             return tables.hosted(id).execute(command, atArrival, caller);
         }
         try {
             timeline.log().checkWritable(known(), command);
-            long instant = repeat(command, atArrival, caller);
+            R reply = repeat(command, atArrival, caller);
             if ((command instanceof Guarded guarded ? guarded.alteration() : command) instanceof DropTable) {
                 unlist();
             }
-            return instant;
+            return reply;
         } finally {
             usage.endCommand();
         }
     }
 
     /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
-    private long repeat(Command command, @Nullable TableState atArrival, Caller caller) {
-        CommandAttempts copies = new CommandAttempts(command, atArrival, timeline, caller);
+    private <R> R repeat(SequencerRequest<R> command, @Nullable TableState atArrival, Caller caller) {
+        CommandAttempts<R> copies = new CommandAttempts<>(command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive()
@@ -296,7 +297,12 @@ final class HostedTable implements TableSource {
         for (int tries = 1; ; tries++) {
             CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
             try {
-                return copies.next(copy -> attempt(copy, inTime));
+                return copies.next(new CommandAttempts.ToSequencer() {
+                    @Override
+                    public <T> T send(SequencerRequest<T> copy) {
+                        return attempt(copy, inTime);
+                    }
+                });
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
                     throw outage(startNanos)
@@ -341,13 +347,13 @@ final class HostedTable implements TableSource {
                 .attempt("Unlisting a dropped table", () -> host.liveNames().unlist(known()));
     }
 
-    long executeHere(Command command, @Nullable String author) {
+    <R> R executeHere(SequencerRequest<R> command, @Nullable String author) {
         Leadership leadership = takeovers.leadership().orElseThrow(TakeoverPolicy::notLeading);
         if (!usage.beginCommand()) {
             throw TakeoverPolicy.notLeading();
         }
         try {
-            return Author.actingAs(author, () -> command.run(leadership));
+            return Author.actingAs(author, () -> command.answer(leadership));
         } catch (DamagedObjectException damage) {
             // A fence ends this term's pins, so the object may just have been cleaned up by a successor.
             leadership.term().confirmedState();
@@ -357,7 +363,7 @@ final class HostedTable implements TableSource {
         }
     }
 
-    private long attempt(Command command, BooleanSupplier inTime) {
+    private <R> R attempt(SequencerRequest<R> command, BooleanSupplier inTime) {
         TableState known = timeline.known().state();
         if (known.header().dropped()) {
             throw Server.noSuchTable(known.name());
@@ -371,10 +377,10 @@ final class HostedTable implements TableSource {
         }
         boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
         String author = Author.current();
-        CompletableFuture<Long> outcome = scheduler.fork(() -> here
+        CompletableFuture<R> outcome = scheduler.fork(() -> here
                 ? executeHere(command, author)
                 : new Message.Forward(id, Smile.write(command), author)
-                        .send(host.node().transport(), leader.url(), command.timeout(), Long.class));
+                        .send(host.node().transport(), leader.url(), command.timeout(), command.replyType()));
         // A frozen sequencer never replies, so its successor's fence ends the wait.
         while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
             if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {

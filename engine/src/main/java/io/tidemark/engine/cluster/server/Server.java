@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.cleanup.InstantAges;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.panel.Neighbours;
 import io.tidemark.engine.cluster.panel.PanelService;
@@ -16,6 +17,7 @@ import io.tidemark.engine.cluster.rpc.ServerDirectory;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.Room;
@@ -260,20 +262,20 @@ public final class Server implements AutoCloseable {
     }
 
     /** Returns the command's instant. After {@code unavailable} its outcome is unknown. */
-    public long execute(String table, Command command) {
+    public <R> R execute(String table, SequencerRequest<R> command) {
         return execute(table, command, Caller.PRESENT);
     }
 
-    public long execute(String table, Command command, Caller caller) {
+    public <R> R execute(String table, SequencerRequest<R> command, Caller caller) {
         return open(table).execute(command, null, caller);
     }
 
-    public long execute(TableState table, Command command) {
+    public <R> R execute(TableState table, SequencerRequest<R> command) {
         return execute(table, command, Caller.PRESENT);
     }
 
     /** As by name, but it undoes nothing that came after this state, and leaves a later table of the name alone. */
-    public long execute(TableState table, Command command, Caller caller) {
+    public <R> R execute(TableState table, SequencerRequest<R> command, Caller caller) {
         return tables.hosted(table.id()).execute(command, table, caller);
     }
 
@@ -379,7 +381,9 @@ public final class Server implements AutoCloseable {
         return Smile.write(Result.of(() -> switch (Smile.read(message, Message.class)) {
             case Message.Forward forward ->
                 tables.alreadyHosted(forward.tableId())
-                        .executeHere(Smile.read(forward.command(), Command.class), forward.caller());
+                        .executeHere(
+                                (SequencerRequest<?>) Smile.read(forward.command(), SequencerRequest.class),
+                                forward.caller());
             case Message.ToPanelist question -> host.panel().answer(question);
             case Message.TryStores question -> stepDown.canUse(question.stores());
             case Message.Ping ping ->
@@ -408,7 +412,7 @@ public final class Server implements AutoCloseable {
     public void handOver() {
         host.candidacy().end();
         Scheduler scheduler = host.node().scheduler();
-        Runnable passOnAges = () -> host.node().ages().passOn(host.node(), host.lifetime());
+        Runnable passOnAges = () -> InstantAges.passOnAll(host.node(), host.lifetime());
         CompletableFuture<?>[] each = Stream.concat(
                         tables.all().stream().<Runnable>map(table -> table.takeovers()::handOver),
                         Stream.of(passOnAges))

@@ -192,7 +192,8 @@ public final class SourceView {
     /** Empty while the sequencer does not answer. */
     public Optional<Duration> lag() {
         try {
-            return Optional.of(Duration.ofMillis(table.execute(new FollowCommand.MeasureLag())));
+            return Optional.of(Duration.ofMillis(
+                    table.execute(new FollowCommand.MeasureLag()).millis()));
         } catch (TidemarkException silent) {
             return Optional.empty();
         }

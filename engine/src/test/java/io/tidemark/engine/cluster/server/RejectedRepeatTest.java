@@ -11,7 +11,6 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.rpc.Message;
-import io.tidemark.engine.command.Command;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.format.part.PartKind;
@@ -40,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A commit that was rejected never appears, though an earlier copy was on its way. A new try of it passes. */
 class RejectedRepeatTest {
     private static final String FILE = "s3://lake/rows.parquet";
-    private static final Command COMMIT = new ReportedCommit(new Commit("job", List.of(), List.of(FILE), false));
+    private static final ReportedCommit COMMIT = new ReportedCommit(new Commit("job", List.of(), List.of(FILE), false));
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final ObjectStore store = new MemoryStore();
@@ -127,9 +126,11 @@ class RejectedRepeatTest {
         assertRejected(follower);
         putFile();
 
-        long instant = follower.execute("t", COMMIT);
+        ReportedCommit.Report report = follower.execute("t", COMMIT);
 
-        assertThat(instant).isPositive().isEqualTo(sequencer.execute("t", COMMIT));
+        assertThat(report.instant()).isPositive();
+        assertThat(report.repeated()).isFalse();
+        assertThat(report).isEqualTo(sequencer.execute("t", COMMIT));
         assertThat(filesInTable()).containsOnlyOnce(FILE);
     }
 

@@ -33,7 +33,6 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
-import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -41,9 +40,9 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.Smile;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
-import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
@@ -331,8 +330,8 @@ class ServerTest {
                 .containsOnlyKeys(
                         "owner",
                         "team",
-                        SnapshotIds.DERIVED_FROM,
-                        InputRules.EXPECTED_PROPERTY,
+                        HeaderNote.IDS_DERIVED_FROM.name(),
+                        HeaderNote.EXPECTED_COLUMNS.name(),
                         "tidemark.guessed-columns");
     }
 

@@ -94,7 +94,7 @@ class StaleSequencerTest {
         file.write(new Object[] {1L, "a"});
         file.finish(FILE);
         store.put(FILE, bytes.toByteArray());
-        server.execute(table, leader -> leader.term().confirmedState().instant());
+        server.execute(table, (Command) leader -> leader.term().confirmedState().instant());
 
         slowLogReply.set(true);
         CompletableFuture<Long> column = scheduler.fork(() -> server.execute(table, new AddColumn(added)));

@@ -11,6 +11,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DeleteWhere;
@@ -39,6 +40,7 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
@@ -282,12 +284,12 @@ class StoredTableTest {
     }
 
     private void archiveAReceipt() {
-        server.execute(TABLE, leader -> {
+        server.execute(TABLE, (Command) leader -> {
             Term term = leader.term();
             term.record(new LevelRaised(FeatureLevel.NEWEST));
             term.record(new Cleaned(0, 0, List.of(), List.of(TAKEN_FILE)));
-            long later =
-                    term.record(TableAltered.passing(scheduler.nowMillis())).instant();
+            long later = term.record(TableAltered.noting(HeaderNote.PASSED_MILLIS, scheduler.nowMillis()))
+                    .instant();
             term.record(new Cleaned(0, later, List.of(), List.of()));
             new ReceiptArchiver(term, 1).archiveIfDue(Duration.ZERO);
             return later;

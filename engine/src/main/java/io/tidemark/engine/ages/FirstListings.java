@@ -1,4 +1,4 @@
-package io.tidemark.engine.cleanup;
+package io.tidemark.engine.ages;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
@@ -9,25 +9,25 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** How long objects have existed at least, counted on a monotonic clock from the first listing that had them. */
-final class FirstListings {
+public final class FirstListings {
     private static final int MOST_PASSED_ON = 20_000;
 
     private final Scheduler scheduler;
     private Map<String, Long> firstSeenNanos = new TreeMap<>();
 
-    FirstListings(Scheduler scheduler) {
+    public FirstListings(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Takes in what another process has measured. */
-    synchronized void add(Map<String, Long> agesInMillis) {
+    public synchronized void add(Map<String, Long> agesInMillis) {
         long now = scheduler.nanoTime();
         agesInMillis.forEach((location, millis) -> firstSeenNanos.merge(
                 location, now - Duration.ofMillis(millis).toNanos(), (own, other) -> own - other < 0 ? own : other));
     }
 
     /** Of the oldest ones. */
-    synchronized Map<String, Long> agesInMillis() {
+    public synchronized Map<String, Long> agesInMillis() {
         long now = scheduler.nanoTime();
         Map<String, Long> ages = new TreeMap<>();
         firstSeenNanos.entrySet().stream()
@@ -40,7 +40,7 @@ final class FirstListings {
     }
 
     /** Those that have been listed for this long. Any that are no longer listed are forgotten. */
-    synchronized List<String> olderThan(Duration age, Stream<String> listed) {
+    public synchronized List<String> olderThan(Duration age, Stream<String> listed) {
         long now = scheduler.nanoTime();
         Map<String, Long> waiting = new TreeMap<>();
         listed.forEach(location -> waiting.put(location, firstSeenNanos.getOrDefault(location, now)));

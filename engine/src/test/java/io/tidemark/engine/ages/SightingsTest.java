@@ -1,4 +1,4 @@
-package io.tidemark.engine.cleanup;
+package io.tidemark.engine.ages;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tidemark.engine.cleanup;
+package io.tidemark.engine.ages;
 
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * How long a table's instants have been durable at least, by this process's monotonic clock. A wall clock that is wrong,
  * here or on another server, adds nothing to these ages.
  */
-final class Sightings {
+public final class Sightings {
     /** Sightings are thinned out while their gaps stay under one part in this many of their age. */
     private static final int PRECISION = 32;
 
@@ -24,18 +24,18 @@ final class Sightings {
 
     private int thinnedSize;
 
-    Sightings(Scheduler scheduler) {
+    public Sightings(Scheduler scheduler) {
         this.scheduler = scheduler;
         this.startNanos = scheduler.nanoTime();
     }
 
     /** How long this process has been watching the table. */
-    Duration watched() {
+    public Duration watched() {
         return scheduler.since(startNanos);
     }
 
     /** Takes in that an instant, and so each earlier one, has been durable for this long. */
-    synchronized void add(long instant, Duration age) {
+    public synchronized void add(long instant, Duration age) {
         Duration now = watched();
         Duration time = now.minus(age);
         Map.Entry<Long, Duration> later = seen.ceilingEntry(instant);
@@ -53,7 +53,7 @@ final class Sightings {
     }
 
     /** The latest instant that has been durable for this long, or 0. */
-    synchronized long lastOlderThan(Duration age) {
+    public synchronized long lastOlderThan(Duration age) {
         Duration limit = watched().minus(age);
         long last = 0;
         for (Map.Entry<Long, Duration> sighting : seen.entrySet()) {
@@ -66,7 +66,7 @@ final class Sightings {
     }
 
     /** By instant. */
-    synchronized Map<Long, Long> agesInMillis() {
+    public synchronized Map<Long, Long> agesInMillis() {
         Duration now = watched();
         thin(now);
         Map<Long, Long> ages = new TreeMap<>();
@@ -75,7 +75,7 @@ final class Sightings {
     }
 
     /** Forgets the instants outside these, which are both included. */
-    synchronized void keep(long from, long to) {
+    public synchronized void keep(long from, long to) {
         seen.headMap(from, false).clear();
         seen.tailMap(to, false).clear();
     }

@@ -1,0 +1,15 @@
+# Stacking the engine's packages
+
+**The problem.** `Task` and `Command` listed their implementations for the encoding, so each named 13 and 2 packages that lie above it. `ArchitectureTest` passed only because it ignored those lists, and because its pattern left out the engine's
+root package, where `NodeContext` named `build` and `cleanup`. A command could reply only with a `long`, so a sign meant "repeated" and a lag looked like an instant. Eleven facts about a table were strings among its properties, each parsed where it was used.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Who lists the tasks? | Class names on the wire would break 0.4.0 and let a peer name any class. A mapper that is handed down would touch every caller of `Smile`. A registration at start is forgotten by the first test that makes no node. | `WireTypes`, on top of the engine, which `Smile` finds as a service |
+| Typed replies | A type parameter on `Command` changes 20 commands that all reply with an instant. | `SequencerRequest<R>`, of which `Command` is the common case. Each reply still travels as one number, since a 0.4.0 server may ask or answer. |
+| Facts in properties | Fields of the header at level 4 need both forms for good: a level-3 table must keep the properties, and old checkpoints and records hold them. Each reader would have had two branches. | `HeaderNote<T>`: one list of typed names over the same storage, which `SchemaTest` holds like any field. Nothing is migrated. |
+
+`NodeContext` named its users because two of its parts mixed what a process remembers with the work that uses it. `PieceKeepers` and `AgeMemory` are now the memory alone.
+
+**What stays.** `SequencerClock` still asks in the disguise that 0.4.0 speaks, and a commit that is turned away still gets 0. Both can go once no 0.4.0 node can run beside a new one.
+The paths' columns and the units of times stay ordinary properties, since clients read them.
