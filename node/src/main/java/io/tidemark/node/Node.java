@@ -29,6 +29,7 @@ import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.PeerGate;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.http.Security;
+import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.node.metrics.NodeMetrics;
 import io.tidemark.node.roster.Heartbeats;
 import io.tidemark.node.roster.NodeHeader;
@@ -228,12 +229,13 @@ public final class Node implements AutoCloseable {
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
-            metrics.watch(server, url);
+            IndexUse use = new IndexUse(scheduler);
+            metrics.watch(server, url, use);
             metrics.watch(roster);
 
             stops.push(heartbeats::close);
             routes.addAll(heartbeats.listeningOn(BoundedReads.among(
-                    new ServerApi(context, server, transport, cluster.config(), imports, spool, roster).routes(),
+                    new ServerApi(context, server, transport, cluster.config(), imports, spool, roster, use).routes(),
                     scheduler)));
             scheduler.awaitDone(loading, LONGEST_TABLE_LOAD);
             server.warmUp();

@@ -135,6 +135,14 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         return postExactly(path, json.replace('\'', '"'));
     }
 
+    /** For routes that the description leaves out. */
+    Reply undescribed(String method, String path, String json) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
+        headers.forEach(request::header);
+        return new Reply(client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));
+    }
+
     Reply postExactly(String path, String json) {
         return send("POST", path, json.getBytes(StandardCharsets.UTF_8), json);
     }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -236,8 +237,10 @@ class StatusPageTest {
             find("a");
             expect("answer", "1 to 100 of 250 rows");
             table.write("n,tag\n999,a\n");
+            var placeOfNext = button("Next").getLocation();
             press("Next");
             expect("answer", "101 to 200 of 250 rows");
+            assertThat(button("Next").getLocation()).isEqualTo(placeOfNext);
             press("Next");
             expect("answer", "201 to 250 of 250 rows");
             press("Previous");
@@ -251,6 +254,8 @@ class StatusPageTest {
                             () -> downloads.toFile().listFiles((_, name) -> name.endsWith(".csv")),
                             files -> files.length == 1);
             assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("249,a,'=1+1");
+            assertThat(saved[0].getName()).matches(".+-by_tag-[0-9]+-[0-9a-z]+\\.csv");
+            expect("indexes", "lookups, 0 plans, last at");
         }
     }
 
@@ -299,12 +304,28 @@ class StatusPageTest {
             assertThat(Double.parseDouble(
                             browser.findElement(By.tagName("progress")).getDomAttribute("value")))
                     .isEqualTo(600.0 / 6600);
-            assertThat(draw("{rows_done: 6600, rows_merged: 0}")).contains("0 of 6,600 rows merged", "about 20 s left");
+            assertThat(draw("{name: 'unlimited', rows_done: 6600, rows_merged: 0}"))
+                    .contains("0 of 6,600 rows merged", "about 20 s left");
             assertThat(Double.parseDouble(
                             browser.findElement(By.tagName("progress")).getDomAttribute("value")))
                     .isLessThan(0.8);
             assertThat(browser.findElement(By.id("facts")).getDomProperty("textContent"))
                     .contains("lake.db.t", "Behind its source3 min");
+        }
+    }
+
+    @Test
+    void aLimitStandsInForAPaceThatHasNotShownYet(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            browser.get(cluster.start("server").url());
+            expect("empty", "no tables");
+            assertThat(draw("{rows_done: 10, rows_merged: 0, max_rows_per_second: 10}"))
+                    .contains("at least 12 min left");
+            assertThat(draw("{rows_done: 10, rows_merged: 0, max_rows_per_second: 100}"))
+                    .contains("at least 70 s left");
+            assertThat(draw("{rows_done: 10, rows_merged: 0, max_rows_per_second: null}"))
+                    .contains("10 of 6,600")
+                    .doesNotContain("left");
         }
     }
 
@@ -323,7 +344,11 @@ class StatusPageTest {
     }
 
     private static void press(String label) {
-        browser.findElement(By.xpath("//button[text()='" + label + "']")).click();
+        button(label).click();
+    }
+
+    private static WebElement button(String label) {
+        return browser.findElement(By.xpath("//button[text()='" + label + "']"));
     }
 
     private static void find(String value) {

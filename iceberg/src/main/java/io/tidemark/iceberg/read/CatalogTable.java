@@ -23,9 +23,15 @@ public record CatalogTable(
         TableState state, TableReader reader, IcebergView iceberg, NavigableMap<Long, Snapshot> snapshots) {
     private static final Pattern AT_INSTANT = Pattern.compile("(.+)@([0-9]{1,18})");
 
+    /** Without its instant. */
+    public static String nameIn(String asked) {
+        Matcher pinned = AT_INSTANT.matcher(asked);
+        return pinned.matches() ? pinned.group(1) : asked;
+    }
+
     public static CatalogTable open(Server server, String name) {
         Matcher pinned = AT_INSTANT.matcher(name);
-        TableState state = server.table(pinned.matches() ? pinned.group(1) : name);
+        TableState state = server.table(nameIn(name));
         long at = pinned.matches() ? Long.parseLong(pinned.group(2)) : state.instant();
         if (state.following() instanceof Following following) {
             throw ErrorCode.INVALID.error("Cannot describe table '" + state.name() + "' at an instant: it follows "

@@ -103,9 +103,11 @@ final class IndexedSnapshot {
                     query.certain(),
                     new IcebergView(indexedAs(query.names(), now), Map.of()),
                     new PlanRequest(query.request()).caseSensitive());
-            return Optional.of(new Planner(server.reader(state), now, at).plan(filter))
-                    .filter(Plan::narrows)
-                    .map(plan -> new IndexedSnapshot(planning, sources, now, at, query, plan));
+            Plan plan = new Planner(server.reader(state), now, at).plan(filter);
+            planning.indexesUsed().accept(now, plan.indexes());
+            return plan.narrows()
+                    ? Optional.of(new IndexedSnapshot(planning, sources, now, at, query, plan))
+                    : Optional.empty();
         } catch (TidemarkException unusable) {
             return Optional.empty();
         }

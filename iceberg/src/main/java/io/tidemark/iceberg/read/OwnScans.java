@@ -7,8 +7,11 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.engine.plan.Planner;
+import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.page.Page;
+import io.tidemark.format.part.Part;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.MetadataFolder;
@@ -80,6 +83,7 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                         request.wantsDeadRows(table.iceberg().icebergSchema())
                                 ? Filter.EVERY_ROW
                                 : Filters.of(filter, table.iceberg(), request.caseSensitive()));
+        planning.indexesUsed().accept(state(), plan.indexes());
         if (!plan.hasFewRows()) {
             planning.earlySettling().afterLargePlan(state());
         }

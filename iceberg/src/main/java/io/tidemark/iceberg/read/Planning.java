@@ -2,6 +2,9 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.plan.RowFiles;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +19,5 @@ public record Planning(
         Dialect dialect,
         @Nullable RowFiles rowFiles,
         EarlySettling earlySettling,
-        LongConsumer memory) {}
+        LongConsumer memory,
+        BiConsumer<TableState, List<String>> indexesUsed) {}

@@ -17,6 +17,8 @@ enum ClientKind {
     PLANNING,
     /** As {@link #PLANNING}, but it asked for the table's own files, and never for copies of rows. */
     FILES,
+    /** As {@link #PLANNING}, and it said that it can read copies of rows. */
+    COPIES,
     /** It reads manifests, unless it is a PyIceberg that does not say so. */
     UNKNOWN,
     /** It said that it only writes. */
@@ -43,8 +45,19 @@ enum ClientKind {
     }
 
     /** The catalog option {@code warehouse} lets a client say what it is. The value becomes the prefix of its paths. */
-    static final Map<String, ClientKind> WAREHOUSES =
-            Map.of("files", FILES, "manifests", MANIFESTS, "streams", STREAMS, "writers", WRITER, "plain", PLAIN);
+    static final Map<String, ClientKind> WAREHOUSES = Map.of(
+            "files",
+            FILES,
+            "copies",
+            COPIES,
+            "manifests",
+            MANIFESTS,
+            "streams",
+            STREAMS,
+            "writers",
+            WRITER,
+            "plain",
+            PLAIN);
 
     private static final String VERSION_HEADER = "x-client-version";
     private static final String JAVA = "Apache Iceberg";
@@ -53,7 +66,7 @@ enum ClientKind {
 
     /** What a table's configuration says. Iceberg Java goes by that, and PyIceberg up to 0.12 by its catalog's. */
     boolean plansOnServer() {
-        return this == PLANNING || this == FILES || this == WRITER;
+        return this == PLANNING || this == FILES || this == COPIES || this == WRITER;
     }
 
     /** For the catalog's configuration. */
@@ -66,14 +79,15 @@ enum ClientKind {
     Audience audience(Dialect dialect, Occasion occasion) {
         Manifests manifests = switch (this) {
             // Trino sends its library's version, and then plans from the manifests of the table that it has opened.
-            case PLANNING, FILES -> occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
+            case PLANNING, FILES, COPIES ->
+                occasion == Occasion.OPEN ? Manifests.WHERE_AFFORDABLE : Manifests.OF_SMALL_TABLES;
             case WRITER -> Manifests.OF_SMALL_TABLES;
             case UNKNOWN, MANIFESTS, STREAMS, PLAIN -> Manifests.ALWAYS;
         };
         History history = switch (this) {
             case WRITER -> History.REFUSED;
             case STREAMS -> History.LONG;
-            case PLANNING, FILES, UNKNOWN, MANIFESTS, PLAIN ->
+            case PLANNING, FILES, COPIES, UNKNOWN, MANIFESTS, PLAIN ->
                 occasion == Occasion.REFRESH ? History.POLLED : History.LATEST;
         };
         return new Audience(

@@ -31,7 +31,6 @@ import io.tidemark.iceberg.write.LoadMark;
 import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.SessionReads;
 import io.tidemark.iceberg.write.TableCommitter;
-import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Namespaces;
 import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.TableHeader;
@@ -62,6 +61,9 @@ public final class IcebergCatalog {
 
     private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
+    private static final Set<Endpoint> READS =
+            Set.of(Endpoint.V1_LOAD_TABLE, Endpoint.V1_SUBMIT_TABLE_SCAN_PLAN, Endpoint.V1_FETCH_TABLE_SCAN_PLAN_TASKS);
+
     private record Call(
             String path,
             Identifier id,
@@ -71,7 +73,8 @@ public final class IcebergCatalog {
             Map<String, String> headers,
             byte[] body,
             Caller caller,
-            LongConsumer memory) {
+            LongConsumer memory,
+            Visitor visitor) {
         String table() {
             return id.table();
         }
@@ -79,6 +82,13 @@ public final class IcebergCatalog {
         /** The table that the body of a request to create or register one names. */
         Identifier named() {
             return new Identifier(id.namespace(), Json.read("table", () -> JsonUtil.getString("name", json())));
+        }
+
+        /** The name of a table that it asks to create. */
+        String newTable() {
+            String table = named().table();
+            visitor.requireMayCreate(table);
+            return table;
         }
 
         Optional<Handle> handle() {
@@ -104,14 +114,13 @@ public final class IcebergCatalog {
     private final Server server;
     private final TableLoader loader;
     private final NodeContext context;
-    private final TableCommitter committer;
-    private final Importer importer;
+
     private final RowFiles rowFiles;
     private final EarlySettling earlySettling;
     private final NamespaceRoutes namespaces;
     private final Map<Endpoint, Function<Call, Reply>> routes = new LinkedHashMap<>();
 
-    public IcebergCatalog(NodeContext context, Server server, ImportPolicy policy) {
+    public IcebergCatalog(NodeContext context, Server server) {
         // Its first use adds a shutdown hook, which would fail a request that a stopping server still answers.
         ThreadPools.getWorkerPool();
         this.server = server;
@@ -119,8 +128,7 @@ public final class IcebergCatalog {
         this.context = context;
         rowFiles = new RowFiles(context);
         earlySettling = new EarlySettling(context.scheduler(), server);
-        committer = new TableCommitter(context, server, policy);
-        importer = new Importer(context, server, policy);
+
         namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
         routes.put(Endpoint.V1_LIST_NAMESPACES, call -> namespaces.list(call.query.getOrDefault("parent", "")));
         routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller));
@@ -129,7 +137,7 @@ public final class IcebergCatalog {
                 Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json(), call.caller));
         routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller));
         routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
-        routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace()));
+        routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace(), call.visitor));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);
         routes.put(Endpoint.V1_REGISTER_TABLE, this::registerTable);
         routes.put(Endpoint.V1_LOAD_TABLE, call -> load(call.table(), call, Occasion.ofLoad(call.query)));
@@ -158,8 +166,9 @@ public final class IcebergCatalog {
             Map<String, String> headers,
             byte[] body,
             Caller caller,
-            LongConsumer memory) {
-        Reply reply = answer(method, path, query, headers, body, caller, memory);
+            LongConsumer memory,
+            Visitor visitor) {
+        Reply reply = answer(method, path, query, headers, body, caller, memory, visitor);
         return Cookies.of(headers).areReturned() || reply.setsCookie() ? reply : reply.withCookie(Cookies.FIRST);
     }
 
@@ -170,7 +179,8 @@ public final class IcebergCatalog {
             Map<String, String> headers,
             byte[] body,
             Caller caller,
-            LongConsumer memory) {
+            LongConsumer memory,
+            Visitor visitor) {
         try {
             Call call = new Call(
                     path,
@@ -181,11 +191,12 @@ public final class IcebergCatalog {
                     headers,
                     body,
                     caller,
-                    memory);
+                    memory,
+                    visitor);
             return switch (method + " " + path) {
                 case "GET /v1/config" -> config(query.getOrDefault("warehouse", ""), call.client, call.dialect);
                 case "POST /imports" -> Reply.ofOwnRoute(() -> importTable(call));
-                case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call.json()));
+                case "POST /exports" -> Reply.ofOwnRoute(() -> exportable(call));
                 default -> route(method, path, call);
             };
         } catch (Challenges.Unconfirmed e) {
@@ -231,6 +242,15 @@ public final class IcebergCatalog {
                     ? Reply.error(noSuchTable(id))
                     : NamespaceRoutes.missing(id.namespace());
         }
+        if (parsed.table() != null) {
+            String table = CatalogTable.nameIn(id.table());
+            if (!call.visitor.sees(table)) {
+                return Reply.error(noSuchTable(id));
+            }
+            if (endpointOf(method, parsed).filter(READS::contains).isPresent()) {
+                call.visitor.noteRead(table);
+            }
+        }
         ClientKind client = Objects.requireNonNullElse(parsed.warehouse(), call.client);
         return endpointOf(method, parsed)
                 .map(routes::get)
@@ -245,7 +265,8 @@ public final class IcebergCatalog {
                                 call.headers,
                                 call.body,
                                 challenges(call),
-                                call.memory)))
+                                call.memory,
+                                call.visitor)))
                 .orElseGet(() -> unsupported(method, path));
     }
 
@@ -282,7 +303,7 @@ public final class IcebergCatalog {
 
     private Reply createTable(Call call) {
         JsonNode request = call.json();
-        TableHeader header = committer.define(call.named().table(), request);
+        TableHeader header = committer(call).define(call.newTable(), request);
         // A staged creation is challenged at its commit.
         boolean staged = request.path("stage-create").asBoolean();
         FreeName vacancy = server.vacancy(header.name(), staged ? call.caller::waiting : call.caller);
@@ -294,14 +315,15 @@ public final class IcebergCatalog {
     }
 
     private Reply registerTable(Call call) {
-        ImportRequest request = ImportRequest.ofRegistration(call.named().table(), call.json());
-        importer.run(request, call.caller);
+        ImportRequest request = ImportRequest.ofRegistration(call.newTable(), call.json());
+        importer(call).run(request, call.caller);
         return loadAfterChange(request.table(), call);
     }
 
     private JsonNode importTable(Call call) {
         ImportRequest request = ImportRequest.of(call.json());
-        ReportedCommit.Report report = importer.run(request, call.caller);
+        call.visitor.requireMayCreate(request.table());
+        ReportedCommit.Report report = importer(call).run(request, call.caller);
         ObjectNode reply = Json.object().put("instant", report.instant());
         if (server.findTable(request.table()).filter(DistinctKeys::areInDoubt).isPresent()) {
             reply.put("unchecked_keys", true);
@@ -309,9 +331,23 @@ public final class IcebergCatalog {
         return report.repeated() ? reply.put("repeated", true) : reply;
     }
 
-    private JsonNode exportable(JsonNode request) {
+    private TableCommitter committer(Call call) {
+        return new TableCommitter(context, server, call.visitor.files());
+    }
+
+    private Importer importer(Call call) {
+        return new Importer(context, server, call.visitor.files());
+    }
+
+    private JsonNode exportable(Call call) {
+        JsonNode request = call.json();
         String table =
                 Json.read("export", () -> JsonUtil.getString("table", request) + "@" + JsonUtil.getLong("at", request));
+        String name = CatalogTable.nameIn(table);
+        if (!call.visitor.sees(name)) {
+            throw ErrorCode.NOT_FOUND.error("There is no table '" + name + "'");
+        }
+        call.visitor.noteRead(name);
         return loader.forExport(server, table, request.path("copies").asBoolean());
     }
 
@@ -328,8 +364,11 @@ public final class IcebergCatalog {
     }
 
     private Planning planning(Call call) {
+        // Copies lie in our store, and whoever reads a followed table may have a grant only on its source.
+        boolean copies = call.client == ClientKind.COPIES
+                || (call.client != ClientKind.FILES && (call.visitor.readsOurStore() || !server.follows(call.table())));
         return new Planning(
-                context, call.dialect, call.client == ClientKind.FILES ? null : rowFiles, earlySettling, call.memory);
+                context, call.dialect, copies ? rowFiles : null, earlySettling, call.memory, call.visitor::notePlan);
     }
 
     private Optional<FollowedTable> followed(String table) {
@@ -352,7 +391,7 @@ public final class IcebergCatalog {
                 ClientKind.deletesFilesAfter503(call.headers));
         Optional<TableCommitter.Appended> appended;
         try {
-            appended = committer.commit(call.table(), call.json(), sender);
+            appended = committer(call).commit(call.table(), call.json(), sender);
         } catch (TidemarkException e) {
             // The client sends no repeat after this, and its next statement must not inherit the read.
             if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {

@@ -90,10 +90,11 @@ record NamespaceRoutes(Server server, Namespaces stored) {
         return Reply.NO_CONTENT;
     }
 
-    Reply listTables(String namespace) {
+    Reply listTables(String namespace, Visitor visitor) {
         ObjectNode reply = Json.object();
         ArrayNode identifiers = reply.putArray("identifiers");
-        tablesIn(namespace)
+        tablesIn(namespace).stream()
+                .filter(table -> visitor.sees(table.table()))
                 .forEach(table -> identifiers
                         .addObject()
                         .put("name", table.name())

@@ -16,6 +16,7 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.iceberg.rest.IcebergCatalog;
+import io.tidemark.iceberg.rest.Owner;
 import io.tidemark.iceberg.rest.Reply;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
@@ -47,7 +48,7 @@ class EarlierAppendsTest {
             Settings.DEFAULT);
     private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
     private final Server server = new Server(context, "server", policy);
-    private final IcebergCatalog catalog = new IcebergCatalog(context, server, policy);
+    private final IcebergCatalog catalog = new IcebergCatalog(context, server);
 
     @BeforeEach
     void append() {
@@ -100,6 +101,7 @@ class EarlierAppendsTest {
 
     private Reply send(String method, String path, String body) {
         Map<String, String> headers = Map.of("x-client-version", "Apache Iceberg 1.12.0");
-        return catalog.handle(method, path, Map.of(), headers, body.getBytes(UTF_8), Caller.PRESENT, _ -> {});
+        return catalog.handle(
+                method, path, Map.of(), headers, body.getBytes(UTF_8), Caller.PRESENT, _ -> {}, new Owner(policy));
     }
 }

@@ -63,7 +63,7 @@ class IcebergCatalogTest {
             Settings.DEFAULT);
     private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
     private final Server server = new Server(context, "server", policy);
-    private final IcebergCatalog catalog = new IcebergCatalog(context, server, policy);
+    private final IcebergCatalog catalog = new IcebergCatalog(context, server);
 
     @BeforeEach
     void start() {
@@ -190,7 +190,14 @@ class IcebergCatalogTest {
 
     private Reply get(String path, Map<String, String> query, String release) {
         return catalog.handle(
-                "GET", path, query, Map.of("x-client-version", release), new byte[0], Caller.PRESENT, _ -> {});
+                "GET",
+                path,
+                query,
+                Map.of("x-client-version", release),
+                new byte[0],
+                Caller.PRESENT,
+                _ -> {},
+                new Owner(policy));
     }
 
     private Reply post(String path, String json) {
@@ -201,6 +208,7 @@ class IcebergCatalogTest {
                 Map.of(),
                 json.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
                 Caller.PRESENT,
-                _ -> {});
+                _ -> {},
+                new Owner(policy));
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.iceberg.rest.IcebergCatalog;
+import io.tidemark.iceberg.rest.Owner;
 import io.tidemark.iceberg.rest.Reply;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
@@ -40,7 +41,7 @@ class ChallengesTest {
             Settings.DEFAULT);
     private final ImportPolicy policy = new ImportPolicy(List.of(), List.of());
     private final Server server = new Server(context, "server", policy);
-    private final IcebergCatalog catalog = new IcebergCatalog(context, server, policy);
+    private final IcebergCatalog catalog = new IcebergCatalog(context, server);
     private final List<Supplier<Reply>> sent = new ArrayList<>();
 
     /** As a stock client, it repeats a request that is challenged. */
@@ -69,7 +70,8 @@ class ChallengesTest {
             Map<String, String> headers = Map.of(
                     "cookie", cookies.entrySet().stream().map(Object::toString).collect(Collectors.joining("; ")));
             byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
-            sent.add(() -> catalog.handle(method, path, Map.of(), headers, bytes, Caller.PRESENT, _ -> {}));
+            sent.add(() ->
+                    catalog.handle(method, path, Map.of(), headers, bytes, Caller.PRESENT, _ -> {}, new Owner(policy)));
             Reply reply = sent.getLast().get();
             for (String cookie : keepsCookies ? reply.cookies() : List.<String>of()) {
                 String[] words = cookie.split("[=;]", 3);

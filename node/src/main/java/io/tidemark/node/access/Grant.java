@@ -7,13 +7,13 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** A line of the access file: {@code NAME read|write|admin TOKEN}, where the token may be given as {@code sha256:HEX}. */
+/** A line of the access file: {@code NAME read|write|admin TOKEN [PATTERNS]}, where the token may be given as {@code sha256:HEX}. */
 record Grant(Principal principal, String digest) {
     private static final String HASHED = "sha256:";
 
     static Grant parse(String line) {
-        String[] words = line.split("\\s+", -1);
-        if (words.length != 3) {
+        String[] words = line.split("\\s+", 4);
+        if (words.length < 3) {
             throw new IllegalArgumentException("write a name, then read, write or admin, and then the token");
         }
         if (!words[0].matches("[\\p{L}\\p{N}._@-]{1,64}") || words[0].equals(Principal.CLUSTER.name())) {
@@ -23,7 +23,9 @@ record Grant(Principal principal, String digest) {
                 .filter(level -> level.word().equalsIgnoreCase(words[1]))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the second word must be read, write or admin"));
-        return new Grant(new Principal(words[0], access), digestIn(words[2]));
+        return new Grant(
+                new Principal(words[0], access, words.length == 3 ? TablePatterns.ALL : TablePatterns.parse(words[3])),
+                digestIn(words[2]));
     }
 
     /** Digests are compared in place of tokens, so the time that a comparison takes tells nothing of a token. */

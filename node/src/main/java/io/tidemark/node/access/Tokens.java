@@ -2,7 +2,6 @@ package io.tidemark.node.access;
 
 import io.tidemark.core.ErrorCode;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -45,7 +44,7 @@ public final class Tokens {
         return own;
     }
 
-    /** A token that is listed twice gets the lesser access. */
+    /** A token that is listed twice gets the lesser access, and the tables of both lines only. */
     public Optional<Principal> identify(String token) {
         String digest = Grant.digestOf(token);
         if (cluster.get().stream().map(Grant::digestOf).anyMatch(digest::equals)) {
@@ -54,6 +53,6 @@ public final class Tokens {
         return users.get().stream()
                 .filter(grant -> grant.digest().equals(digest))
                 .map(Grant::principal)
-                .min(Comparator.comparing(Principal::access));
+                .reduce(Principal::lesser);
     }
 }

@@ -5,6 +5,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.iceberg.rest.Reply;
 import io.tidemark.node.access.Access;
+import io.tidemark.node.access.FileAccess;
 import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
@@ -12,17 +13,20 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Pool;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.node.metrics.IndexUse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /** Hands everything below {@code /iceberg} to the catalog, whose clients expect errors in a shape of their own. */
-public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLatencies latencies) {
+public record IcebergRoutes(
+        IcebergCatalog catalog, Scheduler clock, CommitLatencies latencies, FileAccess files, IndexUse use) {
     private static final String PREFIX = IcebergCatalog.MOUNT;
 
     List<Route> routes() {
         return List.of(Route.of(Route.ANY_METHOD, PREFIX + "/*", Lane.CATALOG, this::handle)
-                .needing(Access.READ));
+                .needing(Access.READ)
+                .hidingOtherTables());
     }
 
     /** The node's {@link ErrorStyle}: Iceberg's for the paths of its protocol, and the API's for all others. */
@@ -49,7 +53,8 @@ public record IcebergRoutes(IcebergCatalog catalog, Scheduler clock, CommitLaten
                 exchange.headers(),
                 body,
                 new HttpCaller(exchange),
-                bytes -> exchange.awaitMemory(Pool.PLANS, bytes));
+                bytes -> exchange.awaitMemory(Pool.PLANS, bytes),
+                new CatalogVisitor(exchange.visit(), files.of(exchange.visit().caller()), use));
         if (reply.status() == 200) {
             catalog.committedTo(exchange.method(), path)
                     .ifPresent(table -> latencies.record(table, startMillis, clock.since(startNanos)));

@@ -3,6 +3,7 @@ package io.tidemark.node.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.node.access.Principal;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -25,10 +27,15 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     List<Route> routes() {
-        return List.of(Route.json("GET", "/v1/nodes", Lane.CONTROL, _ -> Map.of("nodes", nodes(), "gone", gone())));
+        return List.of(Route.json(
+                        "GET",
+                        "/v1/nodes",
+                        Lane.CONTROL,
+                        exchange -> Map.of("nodes", nodes(exchange.visit().caller()), "gone", gone()))
+                .hidingOtherTables());
     }
 
-    private List<ObjectNode> nodes() {
+    private List<ObjectNode> nodes(Principal caller) {
         Map<String, Roster.Member> byUrlOrName = roster.present().stream()
                 .flatMap(member -> Stream.of(
                                 member.nodeHeader().serverUrl(),
@@ -44,7 +51,13 @@ record NodeRoutes(Server server, HttpTransport transport, Scheduler scheduler, R
                 url -> described(URI.create(url).getAuthority(), "server", byUrlOrName.get(url))
                         .put("url", url)
                         .put("up", transport.healthy(url, PROBE_TIMEOUT))));
-        Map<String, String> setAside = server.board().setAside();
+        nodes.removeIf(node ->
+                !node.path("up").asBoolean() && !roster.expects(node.path("url").asText()));
+        Map<String, String> setAside = new HashMap<>(server.board().setAside());
+        if (!caller.seesAllTables()) {
+            // The reason may name a table's file.
+            setAside.replaceAll((_, _) -> "its tasks fail");
+        }
         Stream.concat(server.board().workers().stream(), setAside.keySet().stream())
                 .distinct()
                 .sorted()

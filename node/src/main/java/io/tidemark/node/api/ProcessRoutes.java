@@ -26,12 +26,14 @@ public record ProcessRoutes(
 
     public List<Route> routes() {
         return List.of(
-                Route.of("GET", "/metrics", Lane.CONTROL, this::scrape),
-                Route.json("GET", "/v1/stats", Lane.CONTROL, _ -> stats()));
+                Route.of("GET", "/metrics", Lane.CONTROL, this::scrape).hidingOtherTables(),
+                Route.json("GET", "/v1/stats", Lane.CONTROL, _ -> stats()).hidingOtherTables());
     }
 
     private void scrape(Exchange exchange) throws IOException {
-        exchange.send(PROMETHEUS_TEXT, metrics.prometheusText().getBytes(StandardCharsets.UTF_8));
+        exchange.send(
+                PROMETHEUS_TEXT,
+                metrics.prometheusText(exchange.visit().caller()).getBytes(StandardCharsets.UTF_8));
     }
 
     private ObjectNode stats() {

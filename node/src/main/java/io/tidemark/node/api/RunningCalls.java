@@ -46,7 +46,8 @@ final class RunningCalls {
         return Stream.concat(
                         routes.stream().map(this::noting),
                         Stream.of(
-                                Route.json("GET", "/v1/calls", Lane.CONTROL, this::answer),
+                                Route.json("GET", "/v1/calls", Lane.CONTROL, this::answer)
+                                        .hidingOtherTables(),
                                 HttpTransport.route(PEER_PATH, ids -> encode(runningHere(decode(ids))))))
                 .toList();
     }

@@ -2,13 +2,14 @@ package io.tidemark.node.api;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
-import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.iceberg.rest.IcebergCatalog;
 import io.tidemark.node.access.Access;
+import io.tidemark.node.access.FileAccess;
 import io.tidemark.node.http.HttpTransport;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
+import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.node.plan.EnginePlans;
 import io.tidemark.node.plan.SourceDirectory;
 import io.tidemark.node.roster.Roster;
@@ -25,17 +26,18 @@ public record ServerApi(
         StoreConfig store,
         ImportPolicy imports,
         Spool spool,
-        Roster roster) {
+        Roster roster,
+        IndexUse use) {
     public List<Route> routes() {
         CommitLatencies latencies = new CommitLatencies(name -> server.knownTables().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst());
+        FileAccess files = new FileAccess(context, server, imports);
         SourceDirectory sources = new SourceDirectory(context, server, imports);
-        EnginePlans plans = new EnginePlans(context, server, imports, sources);
+        EnginePlans plans = new EnginePlans(context, server, imports, sources, use);
         List<Route> routes = Stream.of(
-                        new TableRoutes(context, server, imports).routes(),
-                        new WriteRoutes(context, server, spool, new NewPartitions(context, server, imports), latencies)
-                                .routes(),
+                        new TableRoutes(context, server, files).routes(),
+                        new WriteRoutes(context, server, spool, files, latencies).routes(),
                         new DeleteRoutes(server).routes(),
                         new InputRoutes(server).routes(),
                         new DroppedRoutes(server.dropsByName(), context.scheduler()).routes(),
@@ -43,19 +45,24 @@ public record ServerApi(
                         new IndexRoutes(server, context.scheduler()).routes(),
                         new FollowRoutes(context, server, sources).routes(),
                         new ReadRoutes(server, context.scheduler()).routes(),
-                        new IcebergRoutes(new IcebergCatalog(context, server, imports), context.scheduler(), latencies)
+                        new IcebergRoutes(
+                                        new IcebergCatalog(context, server), context.scheduler(), latencies, files, use)
                                 .routes(),
                         new NodeRoutes(server, transport, context.scheduler(), roster).routes(),
                         new StatusRoutes(server, context.scheduler(), latencies).routes(),
                         List.of(
                                 Route.of("POST", "/v1/plans", Lane.LOOKUP, plans::plan)
+                                        .hidingOtherTables()
                                         .needing(Access.READ),
                                 Route.json("POST", "/v1/plans/indexes", Lane.LOOKUP, plans::indexes)
+                                        .hidingOtherTables()
                                         .needing(Access.READ),
-                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store),
+                                Route.json("GET", "/v1/store", Lane.CONTROL, _ -> store)
+                                        .hidingOtherTables(),
                                 HttpTransport.route(server::handle)))
                 .flatMap(List::stream)
                 .toList();
-        return new RunningCalls(transport, context.scheduler(), roster).among(routes);
+        return new RunningCalls(transport, context.scheduler(), roster)
+                .among(new IndexUseRoutes(server, use, transport, context.scheduler(), roster).among(routes));
     }
 }

@@ -12,6 +12,8 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.node.access.Access;
+import io.tidemark.node.access.FileAccess;
+import io.tidemark.node.access.Principal;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
@@ -26,25 +28,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tables and their columns. */
-record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
+record TableRoutes(NodeContext context, Server server, FileAccess access) {
     private static final Logger LOG = LoggerFactory.getLogger(TableRoutes.class);
     private static final long DEFAULT_EVENTS = 100;
 
     List<Route> routes() {
         return List.of(
-                Route.json("GET", Paths.TABLES, Lane.CONTROL, _ -> Map.of("tables", server.tableNames())),
-                Route.json("POST", Paths.TABLES, Lane.CONTROL, this::create),
+                Route.json("GET", Paths.TABLES, Lane.CONTROL, this::list).hidingOtherTables(),
+                Route.json("POST", Paths.TABLES, Lane.CONTROL, this::create).hidingOtherTables(),
                 Route.json("GET", Paths.TABLE, Lane.CONTROL, exchange -> views().table(state(exchange))),
                 Route.json("DELETE", Paths.TABLE, Lane.CONTROL, this::drop),
                 Route.json("POST", Paths.TABLE + "/columns", Lane.CONTROL, this::addColumn),
                 Route.json("GET", Paths.TABLE + "/timeline", Lane.CONTROL, this::timeline)
                         .withQuery("limit"),
                 Route.json("GET", "/v1/columns", Lane.CONTROL, this::fileColumns)
+                        .hidingOtherTables()
                         .withQuery("file")
                         .needing(Access.WRITE),
                 Route.json("GET", "/v1/files", Lane.SCAN, this::files)
+                        .hidingOtherTables()
                         .needing(Access.WRITE)
                         .withQuery("place", "new_to"));
+    }
+
+    private Object list(Exchange exchange) {
+        return Map.of(
+                "tables",
+                server.tableNames().stream()
+                        .filter(exchange.visit().caller()::sees)
+                        .toList());
     }
 
     private Object create(Exchange exchange) {
@@ -59,6 +71,7 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()),
                 request.value("erase_seconds").isEmpty());
         TableDefinition definition = new TableDefinition(request.text("name"), schema, retention);
+        exchange.visit().caller().requireMayCreate(definition.name());
         Caller caller = new HttpCaller(exchange);
         TableState table = server.createOnce(
                 definition.name(),
@@ -92,11 +105,17 @@ record TableRoutes(NodeContext context, Server server, ImportPolicy imports) {
     }
 
     private Object fileColumns(Exchange exchange) {
-        return Map.of("columns", context.parquet().columnsOf(imports.check(exchange.requiredQuery("file"))));
+        return Map.of(
+                "columns",
+                context.parquet()
+                        .columnsOf(access.of(exchange.visit().caller()).check(exchange.requiredQuery("file"))));
     }
 
     private Object files(Exchange exchange) {
         String place = exchange.requiredQuery("place");
+        Principal caller = exchange.visit().caller();
+        exchange.query("new_to").ifPresent(caller::requireSees);
+        ImportPolicy imports = access.of(caller);
         return Map.of(
                 "files",
                 exchange.query("new_to")

@@ -17,6 +17,7 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.node.access.Access;
+import io.tidemark.node.access.FileAccess;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
@@ -30,8 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Parts and commits. */
-record WriteRoutes(
-        NodeContext context, Server server, Spool spool, NewPartitions partitions, CommitLatencies latencies) {
+record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess access, CommitLatencies latencies) {
     /** The Java client reads the spec into the same records, by their own names. */
     private static final ObjectMapper PLAIN = new ObjectMapper();
 
@@ -112,7 +112,7 @@ record WriteRoutes(
         long startNanos = context.scheduler().nanoTime();
         while (true) {
             try {
-                partitions.holdToUnits(Target.of(server, exchange).table(), units);
+                partitions(exchange).holdToUnits(Target.of(server, exchange).table(), units);
                 return;
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE
@@ -139,7 +139,7 @@ record WriteRoutes(
         String table = Paths.table(exchange);
         markIfSequencer(exchange);
         NewPartitions.Taken taken = Target.isNamedById(exchange)
-                ? commitTo(Target.of(server, exchange), commit)
+                ? commitTo(exchange, Target.of(server, exchange), commit)
                 : CurrentTable.call(server, table, () -> commitByName(exchange, commit));
         ReportedCommit.Report report = taken.report();
         if (commit.files().size() < FILES_OF_AN_IMPORT) {
@@ -165,11 +165,15 @@ record WriteRoutes(
         // Resolving the files may already alter the table.
         target.caller().checkWaiting();
         server.refuseLateCopy(target.table(), commit.requestId());
-        return commitTo(target, commit);
+        return commitTo(exchange, target, commit);
     }
 
-    private NewPartitions.Taken commitTo(Target target, Commit commit) {
-        return partitions.commit(target.table(), commit, target::execute);
+    private NewPartitions.Taken commitTo(Exchange exchange, Target target, Commit commit) {
+        return partitions(exchange).commit(target.table(), commit, target::execute);
+    }
+
+    private NewPartitions partitions(Exchange exchange) {
+        return new NewPartitions(context, server, access.of(exchange.visit().caller()));
     }
 
     private void markIfSequencer(Exchange exchange) {

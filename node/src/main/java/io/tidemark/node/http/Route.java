@@ -11,8 +11,11 @@ import java.util.function.Function;
  * @param path a template such as {@code /v1/tables/{table}}, or a prefix that ends in {@code /*}
  * @param query the query parameters that it takes; a prefix route takes any
  * @param access what its caller needs. Unless the route says otherwise, only an administrator may do more than GET.
+ * @param byTable it shows a caller nothing of other tables, so a token for some tables may call it. That is so if its path has
+ *     {@code {table}}, which is then checked before it runs. Any other route must say so.
  */
-public record Route(String method, String path, Lane lane, List<String> query, Access access, Action action) {
+public record Route(
+        String method, String path, Lane lane, List<String> query, Access access, boolean byTable, Action action) {
     public static final String ANY_METHOD = "*";
 
     /** Replies through the exchange. The reply is complete only if this returns normally. */
@@ -23,7 +26,7 @@ public record Route(String method, String path, Lane lane, List<String> query, A
 
     public static Route of(String method, String path, Lane lane, Action action) {
         Access access = lane == Lane.INTERNAL ? Access.NODE : method.equals("GET") ? Access.READ : Access.ADMIN;
-        return new Route(method, path, lane, List.of(), access, action);
+        return new Route(method, path, lane, List.of(), access, path.contains("{table}"), action);
     }
 
     /** A route that replies with what the function returns, as JSON. */
@@ -32,7 +35,7 @@ public record Route(String method, String path, Lane lane, List<String> query, A
     }
 
     public Route withQuery(String... names) {
-        return new Route(method, path, lane, List.of(names), access, action);
+        return new Route(method, path, lane, List.of(names), access, byTable, action);
     }
 
     public Route withoutToken() {
@@ -40,11 +43,16 @@ public record Route(String method, String path, Lane lane, List<String> query, A
     }
 
     public Route needing(Access needed) {
-        return new Route(method, path, lane, query, needed, action);
+        return new Route(method, path, lane, query, needed, byTable, action);
+    }
+
+    /** For a route that tells of no table, or itself leaves out those that its caller may not see. */
+    public Route hidingOtherTables() {
+        return new Route(method, path, lane, query, access, true, action);
     }
 
     public Route running(Action other) {
-        return new Route(method, path, lane, query, access, other);
+        return new Route(method, path, lane, query, access, byTable, other);
     }
 
     public boolean open() {

@@ -37,6 +37,6 @@ final class RouteTable {
         return matched.getResource().stream()
                 .filter(route -> route.takes(method))
                 .findFirst()
-                .map(route -> new Match(route, parameters));
+                .map(route -> new Match(AuthorizedRequest.byTable(route, parameters.get("table")), parameters));
     }
 }

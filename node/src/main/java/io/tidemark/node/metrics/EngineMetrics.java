@@ -12,13 +12,14 @@ import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 
 /** Gauges of a server's tables, indexes and tasks, as it last saw them: a scrape makes no request to the store. */
 final class EngineMetrics {
     private record TableGauge(MultiGauge gauge, ToLongFunction<TableState> value) {}
 
-    private record IndexGauge(MultiGauge gauge, ToLongFunction<Index> value) {}
+    private record IndexGauge(MultiGauge gauge, ToLongBiFunction<TableState, Index> value) {}
 
     private final MeterRegistry registry;
     private final Server server;
@@ -26,7 +27,7 @@ final class EngineMetrics {
     private final List<TableGauge> tableGauges = new ArrayList<>();
     private final List<IndexGauge> indexGauges = new ArrayList<>();
 
-    EngineMetrics(MeterRegistry registry, Server server, String url) {
+    EngineMetrics(MeterRegistry registry, Server server, String url, IndexUse use) {
         this.registry = registry;
         this.server = server;
         this.lags = MultiGauge.builder("tidemark.follow.lag.seconds").register(registry);
@@ -46,6 +47,16 @@ final class EngineMetrics {
         index("debt.files", index -> index.coverage().debt().size());
         index("runs", index -> index.coverage().runs().size());
 
+        index(
+                "bytes",
+                index -> index.coverage().runs().values().stream()
+                        .mapToLong(run -> run.run().bytes())
+                        .sum());
+        index("lookups", (table, index) -> use.of(table.id(), index.id()).lookups());
+        index("plans", (table, index) -> use.of(table.id(), index.id()).plans());
+        index(
+                "last.use.seconds",
+                (table, index) -> use.of(table.id(), index.id()).lastMillis() / 1000);
         TaskBoard board = server.board();
         Gauge.builder("tidemark.workers", () -> board.workers().size()).register(registry);
         Gauge.builder("tidemark.workers.set.aside", () -> board.setAside().size())
@@ -84,7 +95,7 @@ final class EngineMetrics {
             for (TableState table : tables) {
                 for (Index index : table.indexes().values()) {
                     Tags tags = Tags.of("table", table.name(), "index", index.name());
-                    rows.add(MultiGauge.Row.of(tags, each.value().applyAsLong(index)));
+                    rows.add(MultiGauge.Row.of(tags, each.value().applyAsLong(table, index)));
                 }
             }
             each.gauge().register(rows, true);
@@ -97,6 +108,10 @@ final class EngineMetrics {
     }
 
     private void index(String name, ToLongFunction<Index> value) {
+        index(name, (_, index) -> value.applyAsLong(index));
+    }
+
+    private void index(String name, ToLongBiFunction<TableState, Index> value) {
         indexGauges.add(
                 new IndexGauge(MultiGauge.builder("tidemark.index." + name).register(registry), value));
     }

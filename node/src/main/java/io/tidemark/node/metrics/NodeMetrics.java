@@ -10,14 +10,19 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.node.access.Principal;
 import io.tidemark.node.roster.Roster;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's meters: the process, the store and the cache, beside whatever the engine and HTTP register. */
 public final class NodeMetrics implements AutoCloseable {
+    private static final Pattern TABLE_LABEL = Pattern.compile("[{,]table=\"([^\"]*)\"");
+
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final JvmGcMetrics collections = new JvmGcMetrics();
 
@@ -57,8 +62,19 @@ public final class NodeMetrics implements AutoCloseable {
         }
     }
 
-    public synchronized void watch(Server server, String url) {
-        engine = new EngineMetrics(registry, server, url);
+    public synchronized void watch(Server server, String url, IndexUse use) {
+        engine = new EngineMetrics(registry, server, url, use);
+    }
+
+    /** Whatever registers a meter of a table gives it the label {@code table}. */
+    public String prometheusText(Principal caller) {
+        return caller.seesAllTables()
+                ? prometheusText()
+                : prometheusText()
+                        .lines()
+                        .filter(line ->
+                                TABLE_LABEL.matcher(line).results().allMatch(label -> caller.sees(label.group(1))))
+                        .collect(Collectors.joining("\n", "", "\n"));
     }
 
     public synchronized String prometheusText() {

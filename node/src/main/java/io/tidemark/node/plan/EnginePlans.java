@@ -18,6 +18,7 @@ import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Pool;
+import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
@@ -31,13 +32,15 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Answers the connectors. A table that cannot help is no error, since the engine then simply scans. */
-public record EnginePlans(NodeContext context, Server server, ImportPolicy allowed, SourceDirectory directory) {
+public record EnginePlans(
+        NodeContext context, Server server, ImportPolicy allowed, SourceDirectory directory, IndexUse use) {
     private static final long SEARCH_BYTES = 20 << 20;
 
     public Object indexes(Exchange exchange) {
         SourceId source = SourceId.in(exchange.fields("source"));
         List<TableState> tables = Stream.concat(directory.open(source).stream(), directory.stored(source).stream())
                 .distinct()
+                .filter(exchange.visit().caller()::sees)
                 .flatMap(name -> directory.table(name, source).stream())
                 .toList();
         List<ObjectNode> indexes = tables.stream()
@@ -66,7 +69,10 @@ public record EnginePlans(NodeContext context, Server server, ImportPolicy allow
                 List.<Function<SourceId, List<String>>>of(directory::open, directory::stored)) {
             for (String name : search.apply(source)) {
                 try {
-                    if (tried.add(name) && directory.table(name, source).orElse(null) instanceof TableState table) {
+                    if (exchange.visit().caller().sees(name)
+                            && tried.add(name)
+                            && directory.table(name, source).orElse(null) instanceof TableState table) {
+                        exchange.visit().noteRead(name, "/v1/plans");
                         answer(exchange, request, snapshot, table);
                         return;
                     }
@@ -120,6 +126,7 @@ public record EnginePlans(NodeContext context, Server server, ImportPolicy allow
         } else if (!few || request.value("columns").isEmpty() || !reply.sendRows(request.array("columns"))) {
             reply.sendFiles(few);
         }
+        use.notePlan(table, plan.indexes());
     }
 
     private static NoHelp noIndex() {

@@ -44,8 +44,7 @@ record QueriedSnapshot(
         return request.optionalText("manifest_list")
                 .filter(_ -> latest.id() == id)
                 .map(SourcePaths.manifestListOf(latest)::equals)
-                .orElseGet(() ->
-                        SourceId.placeOf(SourcePaths.placeOf(latest), allowed).equals(source.place(allowed)));
+                .orElseGet(() -> SourceId.placeOf(following, allowed).equals(Optional.of(source.place(allowed))));
     }
 
     private Optional<Long> instantIn(TableState table) {

@@ -3,6 +3,7 @@ package io.tidemark.node.plan;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Values;
+import io.tidemark.iceberg.follow.SourcePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.node.http.Fields;
@@ -13,9 +14,10 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.nio.file.InvalidPathException;
 import java.util.List;
+import java.util.Optional;
 
 /** A table as an engine knows it. Copies of a table share its id, so that alone proves nothing of its rows. */
-record SourceId(boolean delta, String id, String location) {
+public record SourceId(boolean delta, String id, String location) {
     static SourceId in(Fields request) {
         Fields source =
                 new Fields(request.value("source").orElseGet(Json::object), List.of("format", "id", "location"));
@@ -47,7 +49,16 @@ record SourceId(boolean delta, String id, String location) {
         }
     }
 
-    static String placeOf(String uri, ImportPolicy allowed) {
+    /** The folder of a followed table's source. */
+    public static Optional<String> placeOf(Following following, ImportPolicy allowed) {
+        return (following.source().delta()
+                        ? Optional.of(following.source().table())
+                        : Optional.ofNullable(following.position()).map(SourcePaths::placeOf))
+                .filter(place -> !place.isEmpty())
+                .map(place -> placeOf(place, allowed));
+    }
+
+    private static String placeOf(String uri, ImportPolicy allowed) {
         try {
             return Locations.asFolder(allowed.check(uri));
         } catch (TidemarkException elsewhere) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * The nodes that have called this server. Workers poll every server, and servers greet each other, so that is all of them.
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class Roster implements Membership {
     private static final Duration SILENCE = Duration.ofSeconds(4);
     private static final Duration GONE_REMEMBERED_FOR = Duration.ofDays(1);
+    private static final Duration EXPECTED_BACK_FOR = Duration.ofMinutes(10);
     private static final int MOST_GONE = 1000;
 
     /** One life of a node. The times are this server's. */
@@ -121,6 +123,26 @@ public final class Roster implements Membership {
                 .filter(member -> !isPresent(member))
                 .sorted(Comparator.comparingLong(Member::lastHeardNanos).reversed())
                 .toList();
+    }
+
+    public List<String> otherServers() {
+        return liveServers.stream()
+                .distinct()
+                .filter(url -> !url.equals(own.serverUrl()))
+                .toList();
+    }
+
+    /** Whether a server still belongs to the cluster: it was heard lately, and none at a new address has joined since. */
+    public boolean expects(String serverUrl) {
+        Map<String, List<Member>> lives = byHeader.values().stream()
+                .filter(member -> member.nodeHeader().serves())
+                .collect(Collectors.groupingBy(member -> member.nodeHeader().serverUrl()));
+        return lives.getOrDefault(serverUrl, List.of()).stream()
+                .anyMatch(last -> isPresent(last)
+                        || (silence(last).compareTo(EXPECTED_BACK_FOR) < 0
+                                && lives.values().stream()
+                                        .noneMatch(other -> other.stream()
+                                                .allMatch(life -> life.firstHeardMillis() > last.lastHeardMillis()))));
     }
 
     @Override

@@ -84,6 +84,18 @@ function rowsOf(page) {
 }
 
 /**
+ * A checksum stands for the values, which may be personal or unfit for a name.
+ * @param {Question} question
+ * @param {number} at
+ * @returns {string}
+ */
+function fileName({ table, index, kind, values }, at) {
+  const asked = new TextEncoder().encode(JSON.stringify([table.id, index.plan_instant, kind, values]));
+  const checksum = asked.reduce((sum, byte) => Math.imul(sum ^ byte, 0x01000193) >>> 0, 0x811c9dc5);
+  return `${table.name}-${index.name.slice(0, 64)}-${at}-${checksum.toString(36)}`;
+}
+
+/**
  * @param {Question} question
  * @param {number} at
  * @param {HTMLElement} failure
@@ -95,7 +107,7 @@ function downloads(question, at, failure) {
       failure.replaceChildren();
       try {
         const url = URL.createObjectURL(await lookUp(question, { at }, (path, body) => fetchFile(path, body, mediaType)));
-        element("a", { href: url, download: `${question.table.name}-${at}.${ending}` }).click();
+        element("a", { href: url, download: `${fileName(question, at)}.${ending}` }).click();
         setTimeout(() => URL.revokeObjectURL(url), BLOB_LIFETIME_MS);
       } catch (error) {
         failure.replaceChildren(problem(`Nothing was saved: ${/** @type {Error} */ (error).message}`));
@@ -123,9 +135,14 @@ function pager(question, first) {
     const page = pages[number];
     const before = pages.slice(0, number).reduce((sum, each) => sum + each.rows.length, 0);
     position.textContent = first.next ? `${count(before + 1)} to ${count(before + page.rows.length)} of ` : "";
+    // Both keep their places, so that a second click means the same as the first.
     controls.replaceChildren(
-      ...(number > 0 ? [button("Previous", () => turnTo(number - 1))] : []),
-      ...(page.next ? [button("Next", () => turnTo(number + 1))] : []),
+      ...(first.next
+        ? [
+            Object.assign(button("Previous", () => turnTo(number - 1)), { disabled: number === 0 }),
+            Object.assign(button("Next", () => turnTo(number + 1)), { disabled: !page.next }),
+          ]
+        : []),
     );
     failure.replaceChildren();
     rows.replaceChildren(...rowsOf(page));
@@ -139,7 +156,7 @@ function pager(question, first) {
   }
   turnTo(0);
   const summary = element("span", {}, position, total, ` at instant ${count(first.instant)}`);
-  const bar = element("div", { class: "bar" }, summary, controls, ...downloads(question, first.instant, failure));
+  const bar = element("div", { class: "bar" }, controls, summary, ...downloads(question, first.instant, failure));
   return element("div", {}, bar, failure, rows);
 }
 

@@ -515,6 +515,31 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/index-use:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getIndexUse
+      summary: How often each index was used, on the servers that answer and since each of them started
+      responses:
+        "200":
+          description: Times are milliseconds since 1970
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [since_ms, indexes]
+                properties:
+                  since_ms: {type: integer, format: int64, description: The latest start of a server}
+                  indexes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        lookups: {type: integer, format: int64}
+                        plans: {type: integer, format: int64}
+                        last_ms: {type: [integer, "null"], format: int64}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/commit-latency:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:

@@ -37,8 +37,10 @@ function showTables() {
  */
 async function fetchTable(name) {
   const path = tablePath(name);
+  // During an upgrade, the server that gets this request may not have the route.
+  const use = call(`${path}/index-use`).catch(() => undefined);
   try {
-    return await Promise.all([call(path), call(`${path}/timeline?limit=${EVENTS_SHOWN}`), call(`${path}/commit-latency`)]);
+    return await Promise.all([call(path), call(`${path}/timeline?limit=${EVENTS_SHOWN}`), call(`${path}/commit-latency`), use]);
   } catch (error) {
     if (error instanceof NotFound) {
       return undefined;
@@ -64,7 +66,7 @@ async function showCluster(current) {
   });
   if (current()) {
     if (found) {
-      showTable(found[0], found[1].events, found[2]);
+      showTable(found[0], found[1].events, found[2], found[3]);
     }
     showNodes(members, found?.[0].sequencer);
     show("missing", `There is no table “${name}”. It may have been dropped.`);

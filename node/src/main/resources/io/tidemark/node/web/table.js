@@ -63,11 +63,12 @@ function showTimeline(events) {
  * @param {Table} table
  * @param {TimelineEvent[]} events
  * @param {import("./plot.js").Latency} latency
+ * @param {import("./indexes.js").Use} [use]
  */
-export function showTable(table, events, latency) {
+export function showTable(table, events, latency, use) {
   showFacts(table);
   showTakeover(table);
-  showIndexes(table.name, table.indexes, latency.now_ms);
+  showIndexes(table.name, table.indexes, latency.now_ms, use);
   showLatency(latency);
   showTimeline(events);
   offerIndexes(table, table.indexes.filter((index) => index.state === "ready"));

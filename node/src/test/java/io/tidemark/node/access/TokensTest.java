@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +63,31 @@ class TokensTest {
         changeTo(text);
         assertThat(tokens.identify("old")).isEmpty();
         assertThat(tokens.own()).isEqualTo("old");
+    }
+
+    @Test
+    void aTokenHoldsForTheTablesThatAllItsLinesMatch() throws IOException {
+        Files.writeString(file, "ana read a shipments, depot_*,a.b,x*y*y\nbo admin b a*\nbo read b\nbo write b *z\n");
+        Tokens tokens = Tokens.of("cluster").withUsers(file, nanos::get);
+
+        assertThat(Stream.of(
+                                "shipments",
+                                "shipments2",
+                                "Shipments",
+                                "depot_",
+                                "depot_1",
+                                "my_depot_1",
+                                "a.b",
+                                "axb",
+                                "xy",
+                                "xyy")
+                        .filter(tokens.identify("a").orElseThrow()::sees))
+                .containsExactly("shipments", "depot_", "depot_1", "a.b", "xyy");
+        assertThat(Stream.of("a", "z", "az").filter(tokens.identify("b").orElseThrow()::sees))
+                .containsExactly("az");
+        Files.writeString(file, "ana read a shipments,\n");
+        assertThatThrownBy(() -> Tokens.of("cluster").withUsers(file, nanos::get))
+                .hasMessageContaining("line 1");
     }
 
     @Test

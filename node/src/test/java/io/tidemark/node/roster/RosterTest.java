@@ -59,6 +59,18 @@ class RosterTest {
     }
 
     @Test
+    void aServerIsExpectedBackUntilAnotherHasTakenItsPlace() {
+        pass(10, NEW_SERVER);
+        pass(10);
+        assertThat(roster.expects("http://other")).isTrue();
+        pass(2, new NodeHeader("d", 4, "0.5.0", "next", "http://next", 0));
+        assertThat(roster.expects("http://other")).isFalse();
+        assertThat(roster.expects("http://next")).isTrue();
+        pass(601);
+        assertThat(roster.expects("http://next")).isFalse();
+    }
+
+    @Test
     void aSilentNodeIsRememberedForADayWithItsTime() {
         pass(10, NEW_SERVER, OLD_WORKER);
         assertThat(roster.liveServers()).containsExactly("http://other");

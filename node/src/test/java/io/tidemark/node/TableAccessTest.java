@@ -1,0 +1,182 @@
+package io.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.node.http.Route;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tokens that hold only for some tables. */
+@Tag("slow")
+class TableAccessTest {
+    private static final String CATALOG = "/iceberg/v1/namespaces/default";
+
+    @TempDir
+    static Path dir;
+
+    private static TestCluster cluster;
+    private static Node node;
+    private static Api root;
+    private static Api ana;
+    private static Path hiddenFile;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new TestCluster(dir);
+        node = cluster.start(
+                "both",
+                Map.of(),
+                "--token-file",
+                Files.writeString(dir.resolve("token"), "root").toString(),
+                "--access-file",
+                Files.writeString(dir.resolve("users"), "ana admin ana shipments,depot_*")
+                        .toString());
+        root = new Api(node.url()).with("Authorization", "Bearer root");
+        ana = new Api(node.url()).with("Authorization", "Bearer ana");
+        ana.createTable("shipments", "", "n int").write("n\n1\n");
+        hiddenFile = parquet("shared/a.parquet");
+        Api secret = root.createTable("secret", "", "n int");
+        secret.importFiles(hiddenFile).ok();
+        secret.buildIndex("i", "n");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void noRouteTellsAHiddenTableFromOneThatDoesNotExist() throws Exception {
+        for (Route route : node.routes()) {
+            if (route.path().contains("{table}")) {
+                String path = route.path().replace("{table}", "secret").replace("{index}", "i");
+                assertThat(send(route.method(), path, "{}"))
+                        .as(path)
+                        .isEqualTo(send("GET", "/v1/tables/depot_0", "").replace("depot_0", "secret"));
+            } else if (route.method().equals("GET") && !route.open()) {
+                assertThat(send("GET", route.path(), ""))
+                        .doesNotContain("secret")
+                        .doesNotStartWith("403");
+            }
+        }
+        assertThat(ana.get("/metrics").text()).contains("table=\"shipments\"");
+        assertThat(root.get("/metrics").text()).contains("table=\"secret\"");
+        assertThat(send("GET", "/v1/files?new_to=secret&place=" + hiddenFile, ""))
+                .startsWith("404");
+    }
+
+    @Test
+    void theIcebergCatalogHidesItToo() throws Exception {
+        assertThat(send("GET", CATALOG + "/tables", "")).contains("shipments").doesNotContain("secret");
+        assertThat(send(
+                        "GET",
+                        CATALOG + "/tables/shipments@"
+                                + ana.table("shipments").get("").instant(),
+                        ""))
+                .startsWith("200");
+        for (String call : List.of(
+                "GET secret",
+                "HEAD secret",
+                "GET %73ecret",
+                "GET secret@3",
+                "POST secret",
+                "DELETE secret",
+                "POST secret/plan",
+                "POST secret/tasks")) {
+            assertThat(send(call.split(" ", 2)[0], CATALOG + "/tables/" + call.split(" ", 2)[1], "{}"))
+                    .as(call)
+                    .startsWith("404");
+        }
+        assertThat(send("POST", "/iceberg/exports", "{'table': 'secret', 'at': 3}"))
+                .startsWith("404");
+    }
+
+    @Test
+    void plansDoNotFindIt() throws Exception {
+        JsonNode metadata =
+                root.undescribed("GET", CATALOG + "/tables/secret", "").json().get("metadata");
+        String source = "'source': {'format': 'iceberg', 'id': %s, 'location': %s}"
+                .formatted(metadata.get("table-uuid"), metadata.get("location"));
+        String plan = "{%s, 'snapshot_id': %s, 'estimate': true, 'filter': {'field': 1, 'type': 'int', 'in': [1]}}"
+                .formatted(source, metadata.get("current-snapshot-id"));
+
+        assertThat(root.post("/v1/plans", plan).ok().get("row_count").asInt()).isEqualTo(1);
+        assertThat(ana.post("/v1/plans", plan).ok().get("reason").asText()).isEqualTo("not_followed");
+        assertThat(root.post("/v1/plans/indexes", "{" + source + "}").ok().get("indexes"))
+                .hasSize(1);
+        assertThat(ana.post("/v1/plans/indexes", "{" + source + "}")
+                        .ok()
+                        .get("reason")
+                        .asText())
+                .isEqualTo("not_followed");
+    }
+
+    @Test
+    void itsFilesCannotBeTakenIntoAnotherTable() throws Exception {
+        Api mine = ana.createTable("depot_1", "", "n int");
+        mine.importFiles(hiddenFile).fails(403, "forbidden");
+        mine.importFiles(Files.createSymbolicLink(cluster.lake().resolve("link.parquet"), hiddenFile))
+                .fails(403, "forbidden");
+        assertThat(List.of(
+                        send("GET", "/v1/columns?file=" + hiddenFile, ""),
+                        send("GET", "/v1/files?place=" + hiddenFile.getParent(), ""),
+                        send(
+                                "POST",
+                                "/iceberg/imports",
+                                "{'table': 'depot_2', 'format': 'parquet', 'source': '%s'}"
+                                        .formatted(hiddenFile.getParent())),
+                        send(
+                                "POST",
+                                "/v1/follows",
+                                "{'table': 'depot_3', 'delta': '%s'}".formatted(hiddenFile.getParent()))))
+                .allMatch(reply -> reply.startsWith("403") && !reply.contains("secret"));
+
+        mine.importFiles(parquet("shared/b.parquet")).ok();
+        assertThat(mine.get("/rows").rows()).hasSize(1);
+    }
+
+    @Test
+    void aTokenCreatesOnlyTablesThatItWouldSee() throws Exception {
+        for (String name : List.of("secret", "unused")) {
+            assertThat(List.of(
+                            send(
+                                    "POST",
+                                    "/v1/tables",
+                                    "{'name': '%s', 'columns': [{'name': 'n', 'type': 'int'}]}".formatted(name)),
+                            send("POST", CATALOG + "/tables", "{'name': '%s'}".formatted(name)),
+                            send("POST", CATALOG + "/register", "{'name': '%s'}".formatted(name)),
+                            send(
+                                    "POST",
+                                    "/iceberg/imports",
+                                    "{'table': '%s', 'format': 'parquet', 'source': '%s'}"
+                                            .formatted(name, cluster.lake()))))
+                    .allMatch(reply -> reply.startsWith("403"));
+        }
+    }
+
+    private static Path parquet(String name) throws IOException {
+        Path file = cluster.lake().resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.write(
+                file,
+                root.table("shipments")
+                        .with("Accept", "application/vnd.apache.parquet")
+                        .get("/rows")
+                        .response()
+                        .body());
+    }
+
+    private static String send(String method, String path, String json) throws Exception {
+        Api.Reply reply = ana.undescribed(method, path, json);
+        return reply.status() + " " + reply.text();
+    }
+}
