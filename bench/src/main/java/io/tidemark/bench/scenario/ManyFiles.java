@@ -11,6 +11,7 @@ import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
+import io.tidemark.client.Verification;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Locations;
 import java.net.URI;
@@ -46,6 +47,8 @@ public final class ManyFiles {
             List<Double> cleanMs,
             double takeoverSeconds,
             double restartSeconds,
+            double verifySeconds,
+            double repairSeconds,
             int checked,
             List<String> wrong) {}
 
@@ -99,6 +102,11 @@ public final class ManyFiles {
                 "rows with an id",
                 table.index("id").count(Match.range(0L, null), Read.latest()).count(),
                 (long) Math.ceilDiv(lake.files(), LinkedLake.FILES_PER_ID));
+        double verify = timed("Verified the index", () -> {
+            Verification found = table.index("id").verify();
+            expect("exact rows", found.exact() ? found.rows() : -1, (long) lake.files());
+        });
+        double repair = timed("Repaired", () -> rig.client().post("/v1/tables/" + NAME + "/repair", Map.of()));
         return new Figures(
                 lake.files(),
                 takeIn,
@@ -110,6 +118,8 @@ public final class ManyFiles {
                 cleanups,
                 takeover,
                 restart,
+                verify,
+                repair,
                 checked,
                 wrong);
     }

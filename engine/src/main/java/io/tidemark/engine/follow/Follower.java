@@ -78,7 +78,7 @@ public final class Follower {
     /** It has waited for an index, and no run has been short since. */
     private volatile boolean hasBacklog;
 
-    private volatile SourceComparison.@Nullable Findings toMend;
+    private volatile @Nullable Findings toMend;
 
     public Follower(Term term, FileRoom room) {
         this.room = room;
@@ -222,7 +222,7 @@ public final class Follower {
     }
 
     /** Reads of the latest wait for it, or get its error. */
-    private void mend(SourceComparison.Findings findings) {
+    private void mend(Findings findings) {
         toMend = findings;
         term.scheduler().await(runs.next());
     }
@@ -367,7 +367,7 @@ public final class Follower {
         if (!following().spelled() && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);
         }
-        if (toMend instanceof SourceComparison.Findings findings) {
+        if (toMend instanceof Findings findings) {
             SourceComparison census = new SourceComparison(term.node(), term.board(), term.lifetime(), term.state());
             mirror.mend(head, census.entries(head), findings.replaced());
             toMend = null;

@@ -1,6 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
+import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
@@ -15,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a task needs of a followed table's delete log to tell all the dead rows of some files. */
@@ -30,12 +32,20 @@ public record KnownDeletes(List<Column> key, LoggedDeletes log) {
 
     /** In the order of the files. */
     static List<DeletionVector> vectors(@Nullable KnownDeletes known, Readers readers, List<DataFile> files) {
+        return vectors(known, readers, files, _ -> {});
+    }
+
+    /** @param firstSay see {@link Liveness#vectors(List, Consumer)}; it is called at least once */
+    static List<DeletionVector> vectors(
+            @Nullable KnownDeletes known, Readers readers, List<DataFile> files, Consumer<List<FileCheck>> firstSay) {
         if (known == null) {
+            firstSay.accept(List.of());
             return readers.vectorsOf(files);
         }
         List<DataFile> sorted = inIdOrder(files);
-        Iterator<DeletionVector> vectors =
-                new Liveness(readers, known.key, known.log).vectors(sorted).iterator();
+        Iterator<DeletionVector> vectors = new Liveness(readers, known.key, known.log)
+                .vectors(sorted, firstSay)
+                .iterator();
         Map<Long, DeletionVector> byId = new HashMap<>();
         sorted.forEach(file -> byId.put(file.id(), vectors.next()));
         return files.stream()

@@ -3,6 +3,7 @@ package io.tidemark.engine.follow;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import java.util.ArrayList;
@@ -38,13 +39,20 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
 
     static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source) {
         List<byte[]> keys = new ArrayList<>();
+        forEachKey(
+                deletes,
+                columns,
+                node,
+                source,
+                (_, bytes, start, end) -> keys.add(Arrays.copyOfRange(bytes, start, end)));
+        return keys;
+    }
+
+    static void forEachKey(
+            SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source, KeyVisitor visitor) {
         node.parquet()
                 .open(source.inspect(deletes, new Schema(columns, List.of())))
-                .readKeys(columns, batch -> {
-                    for (int i = 0; i < batch.count(); i++) {
-                        keys.add(Arrays.copyOfRange(batch.bytes(), batch.offsets()[i], batch.offsets()[i + 1]));
-                    }
-                });
-        return keys;
+                .keys(columns)
+                .forEach(visitor);
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.follow.SourceComparison.Findings;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
@@ -130,7 +129,7 @@ final class SourceChecks {
     private void check(SourceHead head, TableState state) {
         long startNanos = term.scheduler().nanoTime();
         long doubt = doubted.get();
-        TakeCensus.Depth depth = doubt == NONE ? TakeCensus.Depth.DELETES : TakeCensus.Depth.FOOTERS;
+        SourceComparison.Depth depth = doubt == NONE ? SourceComparison.Depth.DELETES : SourceComparison.Depth.FOOTERS;
         Findings latest = compare(state, head, state.instant(), depth)
                 .orElseThrow(() -> ErrorCode.REFUSED.error("The source has expired the snapshot"));
         Duration pause = Collections.max(
@@ -168,7 +167,7 @@ final class SourceChecks {
             }
             long startNanos = term.scheduler().nanoTime();
             try {
-                expireIfWrong(head, from - 1, TakeCensus.Depth.DELETES, lastTime);
+                expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, lastTime);
             } catch (TidemarkException e) {
                 if (Mirror.liesInSource(e)) {
                     workOnHistory = workOnHistory.plus(pauseAfterFailure);
@@ -184,7 +183,7 @@ final class SourceChecks {
     }
 
     /** @param alsoIfUnknown the source may have expired the snapshot, and then nothing can show that the instant is right */
-    private void expireIfWrong(SourceHead head, long instant, TakeCensus.Depth depth, boolean alsoIfUnknown) {
+    private void expireIfWrong(SourceHead head, long instant, SourceComparison.Depth depth, boolean alsoIfUnknown) {
         Optional<Findings> found = compare(term.state(), head, instant, depth);
         found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
@@ -213,9 +212,8 @@ final class SourceChecks {
         }
     }
 
-    /** Merges replace the delete log every few seconds, so it would not last through a comparison without a pin. */
-    private Optional<Findings> compare(TableState state, SourceHead head, long instant, TakeCensus.Depth depth) {
-        if (state.tail().log().runs().isEmpty()) {
+    private Optional<Findings> compare(TableState state, SourceHead head, long instant, SourceComparison.Depth depth) {
+        if (!SourceComparison.needsPin(state, term.settings())) {
             return comparisonOf(state).compare(head, instant, depth);
         }
         try (Job job = Job.pinned(term, Pin.Kind.READ, Duration.ZERO)) {

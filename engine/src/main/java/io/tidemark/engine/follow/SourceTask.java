@@ -13,6 +13,8 @@ import io.tidemark.engine.task.Task;
     @JsonSubTypes.Type(ListParts.class),
     @JsonSubTypes.Type(ReadParts.class),
     @JsonSubTypes.Type(TakeCensus.class),
+    @JsonSubTypes.Type(ShuffleDeletedKeys.class),
+    @JsonSubTypes.Type(CompareFiles.class),
     @JsonSubTypes.Type(InspectFiles.class),
     @JsonSubTypes.Type(ListTargets.class),
     @JsonSubTypes.Type(ReadDeletedKeys.class),

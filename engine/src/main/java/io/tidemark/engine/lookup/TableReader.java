@@ -10,6 +10,7 @@ import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.engine.verify.Verifier;
 import io.tidemark.format.run.IndexSpec;
@@ -35,7 +36,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -330,7 +330,7 @@ public final class TableReader {
             long indexId = ready(state.index(indexName)).id();
             long instant = at == null ? state.instant() : at;
             state.checkReadable(instant);
-            UnaryOperator<Verification> withSource = source.compareWithSource(state, instant);
+            SourceVerdict withSource = source.compareWithSource(state, instant);
             TableState settled = source.surveyors(state) == null ? state : views.settled(state, instant, true);
             // The first round after a build can outlast the retention. The next has less to do.
             while (at == null && instant < settled.horizon()) {
@@ -341,7 +341,7 @@ public final class TableReader {
                     settled,
                     instant,
                     view -> new Verifier(view, ready(view.state().index(indexId)), source.surveyors(view.state()))
-                            .verify()));
+                            .verify(withSource.liveRows())));
         });
     }
 

@@ -1,13 +1,12 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
-import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader needs from the server that follows its table. */
@@ -66,8 +65,8 @@ public interface TableSource {
     }
 
     /** Compares an instant of a followed table with its source, and gives what that adds to a verification. */
-    default UnaryOperator<Verification> compareWithSource(TableState state, long instant) {
-        return UnaryOperator.identity();
+    default SourceVerdict compareWithSource(TableState state, long instant) {
+        return SourceVerdict.NONE;
     }
 
     /** The workers for one verification, or null if the reader is to do it alone. */

@@ -3,6 +3,7 @@ package io.tidemark.engine.repair;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +16,12 @@ import java.util.stream.Stream;
 record FileNames(ObjectStore store) {
     /** Each name must be that of a data file, or of one of the others. */
     Set<String> locationsOf(List<String> names, TableState state, Stream<String> others) {
+        Set<String> uris = names.stream().map(this::uriOf).collect(Collectors.toSet());
         Map<String, List<String>> byUri = Stream.concat(
-                        state.retainedFiles().map(file -> file.source().location()), others)
+                        state.retainedFiles(FileQuery.ANY)
+                                .map(file -> file.source().location()),
+                        others)
+                .filter(location -> uris.contains(uriOf(location)))
                 .collect(Collectors.groupingBy(this::uriOf));
         Set<String> locations = new TreeSet<>();
         for (String name : names) {

@@ -11,9 +11,11 @@ import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,13 +44,20 @@ public record FileRepair(Term term) {
             RewrittenFiles rewritten,
             Set<String> lostDeletes,
             BiConsumer<List<Long>, Runnable> whileSettled) {
-        List<DataFile> files = term.confirmedState().retainedFiles().toList();
-        Map<String, ObjectInfo> present = present(files);
-        List<DataFile> doubtful = files.stream()
-                .filter(file ->
-                        !unchanged(file.source(), present.get(file.source().location()))
-                                || (digestAll && Digests.lacksDigest(file)))
-                .toList();
+        TableState before = term.confirmedState();
+        Map<String, ObjectInfo> present = new HashMap<>();
+        List<DataFile> doubtful = new ArrayList<>();
+        before.retainedFilesInSteps().forEach(files -> {
+            Map<String, ObjectInfo> found = present(files);
+            for (DataFile file : files) {
+                ObjectInfo now = found.get(file.source().location());
+                if (!unchanged(file.source(), now) || (digestAll && Digests.lacksDigest(file))) {
+                    doubtful.add(file);
+                    present.computeIfAbsent(file.source().location(), _ -> now);
+                }
+            }
+            before.requireListable(doubtful.size());
+        });
         List<Examiner.Finding> left = new Examiner(term)
                 .accept(doubtful, List.of(), trusted, Effort.REQUESTED).stream()
                         .map(rewritten::review)
@@ -68,11 +77,10 @@ public record FileRepair(Term term) {
         }
         Set<Long> unaccepted = left.stream().map(finding -> finding.file().id()).collect(Collectors.toSet());
         List<Examiner.Finding> rotten = new Scrub(term)
-                .rottenAmong(files.stream()
+                .rottenAmong(before.retainedFiles(FileQuery.ANY)
                         .filter(file -> !unaccepted.contains(file.id())
                                 && !(file.vector() instanceof VectorRef vector
-                                        && lostDeletes.contains(vector.slice().location())))
-                        .toList());
+                                        && lostDeletes.contains(vector.slice().location()))));
         TableState after = term.confirmedState();
         report(
                 Stream.concat(left.stream(), rotten.stream())

@@ -16,12 +16,12 @@ import java.util.stream.Stream;
  *
  * @param objects for each, the slice of every range, which is empty if it has no rows there
  */
-record ShuffledRows(List<List<Slice>> objects) {
-    static ShuffledRows join(Stream<ShuffledRows> parts) {
+public record ShuffledRows(List<List<Slice>> objects) {
+    public static ShuffledRows join(Stream<ShuffledRows> parts) {
         return new ShuffledRows(parts.flatMap(part -> part.objects().stream()).toList());
     }
 
-    static ShuffledRows write(DigestRows sorted, int ranges, NodeContext node, Output output) {
+    public static ShuffledRows write(DigestRows sorted, int ranges, NodeContext node, Output output) {
         if (sorted.size() == 0) {
             return new ShuffledRows(List.of());
         }
@@ -40,7 +40,7 @@ record ShuffledRows(List<List<Slice>> objects) {
         return new ShuffledRows(List.of(slices));
     }
 
-    static DigestRows read(Slice slice, NodeContext node) {
+    public static DigestRows read(Slice slice, NodeContext node) {
         return DigestRows.decode(node.store().read(slice), slice.location());
     }
 
@@ -61,7 +61,7 @@ record ShuffledRows(List<List<Slice>> objects) {
     }
 
     /** In the order of the objects. */
-    List<Slice> range(int number) {
+    public List<Slice> range(int number) {
         return objects.stream()
                 .map(slices -> slices.get(number))
                 .filter(slice -> slice.length() > 0)

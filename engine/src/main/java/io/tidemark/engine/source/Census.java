@@ -7,7 +7,7 @@ import java.util.function.Function;
  * Some of a snapshot's data files, read afresh.
  *
  * @param deletes all of the snapshot's delete files, at least in the first share
- * @param deletesOf those that apply to one of the data files, by the format's own rules
+ * @param deletesOf the position deletes that apply to one of the data files, by the format's own rules
  */
 public record Census(
         List<SourceFile> data, List<SourceFile> deletes, Function<SourceFile, List<SourceFile>> deletesOf) {}

@@ -10,6 +10,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Output;
 import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class BoardSurveyors implements Surveyors {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int TASKS_OF_A_LARGE_TABLE = 16;
+    private static final int MOST_FILES_ON_THE_SERVER = 1024;
 
     private final NodeContext node;
     private final TaskBoard board;
@@ -42,8 +44,10 @@ public final class BoardSurveyors implements Surveyors {
     /** Null if the work is better done on the server. The state has the caller's pin. */
     public static @Nullable Surveyors ifWorthwhile(
             NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
-        boolean worthwhile = state.files().live().rows()
-                > TASKS_OF_A_LARGE_TABLE * node.settings().taskRows();
+        FileSet.Totals live = state.files().live();
+        long taskRows = node.settings().taskRows();
+        boolean worthwhile = live.rows() > TASKS_OF_A_LARGE_TABLE * taskRows
+                || (board.slots() > 0 && (live.rows() > taskRows || live.files() > MOST_FILES_ON_THE_SERVER));
         return worthwhile ? new BoardSurveyors(node, board, lifetime::alive, state, false) : null;
     }
 

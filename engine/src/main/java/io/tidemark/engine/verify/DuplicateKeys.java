@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,14 +74,13 @@ public final class DuplicateKeys {
     }
 
     /** Duplicates are found through entries, so a count needs those of each file that no upsert wrote. */
-    static boolean haveEntries(List<DataFile> files, Index index) {
-        return files.stream()
-                .allMatch(file -> file.upserted() || !index.coverage().debt().contains(file.id()));
+    static boolean haveEntries(Stream<DataFile> files, Index index) {
+        return files.allMatch(
+                file -> file.upserted() || !index.coverage().debt().contains(file.id()));
     }
 
-    /** The files are in id order. */
-    long countAmong(List<DataFile> files) {
-        long[] ids = files.stream().mapToLong(DataFile::id).toArray();
+    /** The ids ascend. */
+    long countAmong(long[] ids) {
         List<Run> runs = RunFileList.labelled(index, id -> Arrays.binarySearch(ids, id) < 0 ? Run.DROPPED : id);
         if (runs.isEmpty()) {
             return 0;

@@ -128,7 +128,7 @@ public final class DuplicateReport {
         return index.coverage().runs().values().stream()
                         .allMatch(stored -> stored.damaged().isEmpty())
                 && !missesWrites(state, index)
-                && DuplicateKeys.haveEntries(files, index)
+                && DuplicateKeys.haveEntries(files.stream(), index)
                 && files.stream().noneMatch(file -> lags(state.tail(), file));
     }
 
@@ -153,7 +153,7 @@ public final class DuplicateReport {
                         state.instant(),
                         new Liveness(readers, state.schema().keyColumns(), log),
                         state.index(indexId))
-                .countAmong(files);
+                .countAmong(files.stream().mapToLong(DataFile::id).toArray());
         term.record(new DuplicatesCounted(indexId, count));
         if (count == 0 && !files.isEmpty() && !DistinctKeys.areNoted(state)) {
             // The count goes with its index.

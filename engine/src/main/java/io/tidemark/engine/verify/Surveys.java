@@ -14,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 record Surveys(Scheduler scheduler, @Nullable Surveyors workers) {
     static final int MOST_AT_ONCE = 256;
 
-    private static final int PARALLELISM = 8;
+    static final int PARALLELISM = 8;
 
     long taskRows() {
         return workers == null ? Settings.DEFAULT.taskRows() : workers.taskRows();
+    }
+
+    int slots() {
+        return workers == null ? 1 : Math.max(1, workers.slots());
     }
 
     boolean hasWorkers() {

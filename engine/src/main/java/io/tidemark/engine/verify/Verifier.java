@@ -13,8 +13,11 @@ import io.tidemark.timeline.state.Index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +34,13 @@ public final class Verifier {
 
     private static final int MAX_FILES_NAMED = 20;
 
+    /** Of places. A list of the files themselves might not fit the heap. */
+    private record Stretch(int from, int to) {}
+
     private final TableView view;
     private final Index index;
     private final Surveys surveys;
-    private final List<DataFile> files;
+
     private final long[] ids;
     private final Fingerprints inData;
     private final AtomicLong liveRows = new AtomicLong();
@@ -48,21 +54,22 @@ public final class Verifier {
         this.view = view;
         this.index = index;
         this.surveys = new Surveys(view.readers().scheduler(), workers);
-        view.state().requireListable(view.state().files().live().files());
-        this.files = view.filesFrom(0).toList();
-        this.ids = files.stream().mapToLong(DataFile::id).toArray();
-        this.inData = Fingerprints.of(files.size());
+        this.ids = view.filesFrom(0).mapToLong(DataFile::id).toArray();
+        this.inData = Fingerprints.of(ids.length);
     }
 
-    public Verification verify() {
+    /** @param knownLiveRows spares the read of the keys that deciding a delete in doubt takes */
+    public Verification verify(@Nullable Long knownLiveRows) {
         boolean onKey = index.spec().terms().identifyRowsOf(view.state().schema());
         if (onKey) {
             requireEntriesOfFirstImport();
         }
         Comparison whole = new Comparison(ids);
         AtomicLong duplicateKeys = new AtomicLong();
-        List<Runnable> passes =
-                List.of(this::readData, whole::readIndex, () -> duplicateKeys.set(onKey ? countDuplicates() : 0));
+        List<Runnable> passes = List.of(
+                () -> readData(knownLiveRows == null),
+                whole::readIndex,
+                () -> duplicateKeys.set(onKey ? countDuplicates() : 0));
         // Side by side, one pass fills the slots while another waits for its last surveys.
         view.readers().scheduler().map(passes, surveys.hasWorkers() ? passes.size() : 1, pass -> {
             pass.run();
@@ -70,30 +77,65 @@ public final class Verifier {
         });
         whole.conclude();
         return new Verification(
-                missing + extra == 0, view.instant(), liveRows.get(), missing, extra, duplicateKeys.get(), problems);
+                missing + extra == 0,
+                view.instant(),
+                Objects.requireNonNullElse(knownLiveRows, liveRows.get()),
+                missing,
+                extra,
+                duplicateKeys.get(),
+                problems);
     }
 
-    private void readData() {
-        Liveness own = view.liveness()
+    private void readData(boolean countsRows) {
+        LoggedDeletes none = new LoggedDeletes(List.of(), view.instant());
+        long rows = view.state().files().live().rows();
+        Liveness own = (countsRows
+                        ? view.liveness()
+                        : new Liveness(view.readers(), view.state().deleteKey(), none))
                 .afresh()
-                .forRows(
-                        surveys.hasWorkers()
-                                ? 0
-                                : files.stream().mapToLong(DataFile::rows).sum());
+                .forRows(surveys.hasWorkers() ? 0 : rows);
+        List<Stretch> groups = groups(rows);
         surveys.takeAll(
-                Groups.ofRows(files, TASK_ROWS_PER_GROUP * surveys.taskRows(), FILES_PER_GROUP),
-                group -> group.stream().anyMatch(own::unsettled),
-                group -> new FileSurvey(
-                        index.spec(),
-                        view.state().deleteKey(),
-                        group,
-                        LoggedDeletes.of(view.state().tail().log(), group).upTo(view.instant()),
-                        ErasedRows.of(index.coverage(), group, DataFile::id)),
-                survey -> survey.take(view.readers(), own, 1),
+                groups,
+                group -> filesOf(group).anyMatch(own::unsettled),
+                group -> {
+                    List<DataFile> files = filesOf(group).toList();
+                    return new FileSurvey(
+                            index.spec(),
+                            view.state().deleteKey(),
+                            files,
+                            countsRows
+                                    ? LoggedDeletes.of(view.state().tail().log(), files)
+                                            .upTo(view.instant())
+                                    : none,
+                            ErasedRows.of(index.coverage(), files, DataFile::id));
+                },
+                survey -> survey.take(view.readers(), own, Math.ceilDiv(Surveys.PARALLELISM, groups.size())),
                 (group, found) -> {
-                    inData.addAll(found.fingerprints(), placeOf(group.getFirst().id()));
+                    inData.addAll(found.fingerprints(), group.from);
                     liveRows.addAndGet(found.liveRows());
                 });
+    }
+
+    /** Enough of them for all the slots. */
+    private List<Stretch> groups(long rows) {
+        double rowsPerGroup = Math.clamp(
+                rows / surveys.slots(),
+                Math.ceilDiv(surveys.taskRows(), TASK_ROWS_PER_GROUP),
+                TASK_ROWS_PER_GROUP * surveys.taskRows());
+        int[] starts =
+                Groups.firstOfEach(view.filesFrom(0), file -> file.rows() / rowsPerGroup, FILES_PER_GROUP).stream()
+                        .mapToInt(file -> placeOf(file.id()))
+                        .toArray();
+        return IntStream.range(0, starts.length)
+                .mapToObj(i -> new Stretch(starts[i], i + 1 < starts.length ? starts[i + 1] : ids.length))
+                .toList();
+    }
+
+    private Stream<DataFile> filesOf(Stretch places) {
+        return view.state()
+                .retainedFiles(ids[places.from], ids[places.to - 1] + 1)
+                .filter(file -> file.visibleAt(view.instant()));
     }
 
     /** Of the files with some ascending ids. */
@@ -129,7 +171,7 @@ public final class Verifier {
                 missing += surplus == 0 ? 1 : Math.max(0, -surplus);
                 extra += surplus == 0 ? 1 : Math.max(0, surplus);
                 if (bits == 0 && filesNamed++ < MAX_FILES_NAMED) {
-                    DataFile file = files.get(placeOf(some[bundle]));
+                    DataFile file = Objects.requireNonNull(view.state().file(some[bundle]));
                     problems.add("The " + inIndex.counts()[bundle] + " entries for "
                             + file.source().location() + " differ from its " + file.rows() + " rows");
                 }
@@ -171,7 +213,7 @@ public final class Verifier {
     /** Only a first import has duplicates, and their number never rises. */
     private void requireEntriesOfFirstImport() {
         boolean noneAtAll = index.duplicateKeys() instanceof Long counted && counted == 0;
-        if (!noneAtAll && !DuplicateKeys.haveEntries(files, index)) {
+        if (!noneAtAll && !DuplicateKeys.haveEntries(view.filesFrom(0), index)) {
             throw ErrorCode.UNAVAILABLE.error(
                     "Some imported files are still being indexed, so their duplicate keys cannot be counted yet. Repeat the request.");
         }
@@ -180,7 +222,7 @@ public final class Verifier {
     private long countDuplicates() {
         DuplicateKeys duplicates =
                 new DuplicateKeys(view.readers(), surveys, view.state(), view.instant(), view.liveness(), index);
-        long count = duplicates.countAmong(files);
+        long count = duplicates.countAmong(ids);
         duplicates.examples().forEach(key -> problems.add("Several live rows have the record key " + key));
         if (count == DuplicateKeys.MAX_COUNTED) {
             problems.add("Counting stopped at " + count + " duplicate record keys");

@@ -33,7 +33,7 @@ import io.tidemark.engine.deletion.FindMatches;
 import io.tidemark.engine.deletion.KillMatches;
 import io.tidemark.engine.folding.FoldDeletes;
 import io.tidemark.engine.folding.MergeDeletes;
-import io.tidemark.engine.follow.CountDeadRows;
+import io.tidemark.engine.follow.JoinDeletedKeys;
 import io.tidemark.engine.follow.ProbeDeletedKeys;
 import io.tidemark.engine.follow.SourceTask;
 import io.tidemark.engine.index.IndexGaps;
@@ -62,7 +62,7 @@ public final class WireTypes implements Smile.Subtypes {
             IndexRows.class,
             SourceTask.class,
             ProbeDeletedKeys.class,
-            CountDeadRows.class,
+            JoinDeletedKeys.class,
             MergeRange.class,
             IndexGaps.class,
             ClipPieces.class,

@@ -64,7 +64,7 @@ class GiveUpTest {
         worker.start();
         store.put(file, new byte[store.get(file).length]);
         Command scrub = leader -> new Scrub(leader.term(), 0)
-                .rottenAmong(leader.term().state().retainedFiles().toList())
+                .rottenAmong(leader.term().state().retainedFiles())
                 .size();
         assertThat(server.execute("t", scrub)).isZero();
 

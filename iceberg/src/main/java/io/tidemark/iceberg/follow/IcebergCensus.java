@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -26,7 +27,7 @@ import org.apache.iceberg.io.CloseableIterable;
  * matches the deletes by itself. Iceberg's planner would not do, since that skips what a writer's counts and bounds rule out.
  */
 final class IcebergCensus {
-    private static final int PARALLEL_READS = 8;
+    private static final int PARALLEL_READS = 32;
 
     private final Manifests manifests;
     private final Scheduler scheduler;
@@ -50,7 +51,11 @@ final class IcebergCensus {
                 .toList();
         Map<DeleteFile, SourceFile> described = new IdentityHashMap<>();
         deletes.forEach(file -> described.put(file, manifests.describe(file)));
-        DeleteScopes scopes = new DeleteScopes(specs, deletes);
+        DeleteScopes scopes = new DeleteScopes(
+                specs,
+                deletes.stream()
+                        .filter(file -> file.content() == FileContent.POSITION_DELETES)
+                        .toList());
         List<ManifestFile> all = snapshot.dataManifests(io).stream().distinct().toList();
         int groups = Math.clamp(all.size(), 1, shares);
         int group = share % groups;

@@ -18,11 +18,12 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.store.Reserve;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -86,20 +87,16 @@ record UpkeepRoutes(NodeContext context, Server server) {
         if (after.following() == null) {
             mendDeleteFiles(after.name());
         }
-        Map<String, DataFile> earlier = before.filesAt(before.instant())
-                .collect(Collectors.toMap(file -> file.source().location(), file -> file, (first, _) -> first));
-        int accepted = 0;
-        int reindexed = 0;
-        for (DataFile file : after.filesAt(after.instant()).toList()) {
-            if (earlier.get(file.source().location()) instanceof DataFile old) {
-                reindexed += old.id() != file.id() ? 1 : 0;
-                accepted += old.id() == file.id()
-                                && !Objects.equals(
-                                        old.source().etag(), file.source().etag())
-                        ? 1
-                        : 0;
-            }
-        }
+        long accepted = after.filesAt(after.instant(), FileQuery.ANY)
+                .filter(file -> before.file(file.id()) instanceof DataFile old
+                        && !Objects.equals(old.source().etag(), file.source().etag()))
+                .count();
+        Set<String> added = after.retainedFiles(before.files().nextId(), Long.MAX_VALUE)
+                .filter(file -> !file.removed())
+                .map(file -> file.source().location())
+                .collect(Collectors.toSet());
+        long reindexed =
+                before.filesAt(before.instant(), FileQuery.locatedAt(added)).count();
         return instants(after).put("accepted", accepted).put("reindexed", reindexed);
     }
 

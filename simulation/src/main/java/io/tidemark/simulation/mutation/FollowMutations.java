@@ -53,7 +53,7 @@ final class FollowMutations {
                     "follow-verified-source",
                     "A verification compares a followed table with its source",
                     "Compare only the index with the table",
-                    new Edit("SourceComparison", "ofIndex.exact() && same()", "ofIndex.exact()")),
+                    new Edit("follow/Findings", "ofIndex.exact() && same()", "ofIndex.exact()")),
             new Mutation(
                     "follow-mending",
                     "A table that differs from its source is mended",

@@ -105,7 +105,7 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
                                 .toList(),
                         deletes,
                         file -> deletes.stream()
-                                .filter(some -> applies(some, file.location(), file.provenance()))
+                                .filter(SourceFile::deletesByPosition)
                                 .toList());
             }
 

@@ -126,6 +126,35 @@ class FollowedUpsertsTest {
         });
     }
 
+    @Test
+    void aComparisonWithTheSourceReadsEachFileOnce() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            IntStream.range(0, 8).forEach(_ -> upsert(story, writer));
+            long followed = story.state().snapshots().lastKey();
+
+            List<Call> reads = new ArrayList<>();
+            // Folding has ended by then, and no comparison has begun.
+            story.client.process().sleep(Duration.ofMinutes(3));
+            String folder = locations(story).iterator().next().replaceFirst("[^/]*$", "");
+            story.hold(call -> call.subject().startsWith(folder) && !reads.add(call));
+
+            story.client.process().sleep(Duration.ofMinutes(13));
+
+            assertThat(story.state().following().comparedAt()).isGreaterThan(followed);
+            assertThat(story.state().snapshots().lastKey())
+                    .as("nothing was mended")
+                    .isEqualTo(followed);
+            assertThat(reads).allMatch(call -> call.from().startsWith("worker"));
+            assertThat(reads.stream()
+                            .collect(Collectors.groupingBy(Call::subject, Collectors.counting()))
+                            .values())
+                    .as("a look, the footer and the keys")
+                    .hasSizeGreaterThan(FILES)
+                    .allMatch(requests -> requests <= 3);
+        });
+    }
+
     private void tell(BiConsumer<Story, SourceWriter> script) {
         tell(_ -> {}, script);
     }

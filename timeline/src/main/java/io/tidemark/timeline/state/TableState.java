@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -129,6 +130,13 @@ public record TableState(
             }
             return file;
         });
+    }
+
+    /** All of {@link #retainedFiles}, in lists that fit the heap. */
+    public Stream<List<DataFile>> retainedFilesInSteps() {
+        return retainedFiles(FileQuery.ANY)
+                .gather(Gatherers.windowFixed(
+                        Math.clamp(mostListed() / 8, 1, files.stored().files() + 1)));
     }
 
     /** Whether so many files would fit this process's heap unpacked. */

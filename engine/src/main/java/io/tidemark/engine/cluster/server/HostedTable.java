@@ -20,8 +20,8 @@ import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.engine.verify.BoardSurveyors;
+import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
-import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.log.Author;
@@ -35,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -167,7 +166,7 @@ final class HostedTable implements TableSource {
     }
 
     @Override
-    public UnaryOperator<Verification> compareWithSource(TableState state, long instant) {
+    public SourceVerdict compareWithSource(TableState state, long instant) {
         return source.verify(state, instant);
     }
 

@@ -6,11 +6,11 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.follow.Findings;
 import io.tidemark.engine.follow.SourceComparison;
-import io.tidemark.engine.follow.TakeCensus;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
-import io.tidemark.engine.verify.Verification;
+import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.Following;
@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
@@ -204,36 +203,44 @@ public final class SourceView {
     }
 
     /** Compares an instant with the source, and gives what that adds to the verification of an index. */
-    UnaryOperator<Verification> verify(TableState state, long instant) {
+    SourceVerdict verify(TableState state, long instant) {
         if (state.following() == null) {
-            return UnaryOperator.identity();
+            return SourceVerdict.NONE;
         }
-        Optional<SourceComparison.Findings> found = compare(state, instant, TakeCensus.Depth.FOOTERS);
+        Optional<Findings> found = compare(state, instant, SourceComparison.Depth.FOOTERS);
         if (found.isEmpty()) {
-            return SourceComparison::unproven;
+            return new SourceVerdict(null, Findings.unproven()::addTo);
         }
-        return ofIndex -> {
+        return new SourceVerdict(found.get().liveRows(), ofIndex -> {
             if (!found.get().same()) {
                 askToMend(instant);
             }
             return found.get().addTo(ofIndex);
-        };
+        });
     }
 
     /** Whether the table has other rows at a snapshot than the source has now, and will be mended. Empty if either lacks it. */
     public Optional<Boolean> differsFrom(long snapshotId) {
         catchUp();
         return lastInstant(snapshot -> snapshot.id() == snapshotId)
-                .flatMap(instant -> compare(table.known(), instant, TakeCensus.Depth.DELETES)
-                        .map(found -> {
-                            if (!found.same()) {
-                                askToMend(instant);
-                            }
-                            return !found.same();
-                        }));
+                .flatMap(instant -> compareDeletes(instant).map(found -> {
+                    if (!found.same()) {
+                        askToMend(instant);
+                    }
+                    return !found.same();
+                }));
     }
 
-    private Optional<SourceComparison.Findings> compare(TableState state, long instant, TakeCensus.Depth depth) {
+    private Optional<Findings> compareDeletes(long instant) {
+        TableState known = table.known();
+        if (!SourceComparison.needsPin(known, host.node().settings())) {
+            return compare(known, instant, SourceComparison.Depth.DELETES);
+        }
+        return table.whilePinned(state ->
+                instant < state.horizon() ? Optional.empty() : compare(state, instant, SourceComparison.Depth.DELETES));
+    }
+
+    private Optional<Findings> compare(TableState state, long instant, SourceComparison.Depth depth) {
         Following following = Objects.requireNonNull(state.following());
         SourceHead head = host.node().sources().look(following.source()).seenBy(state);
         return new SourceComparison(host.node(), host.board(), host.lifetime(), state).compare(head, instant, depth);
