@@ -12,7 +12,6 @@ import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
@@ -76,8 +75,8 @@ public record CompareFiles(
     private record Opened(int place, Target target, RoaringBitmap dead) {}
 
     @Override
-    public Compared run(NodeContext node) {
-        return SourceTask.super.run(node.during(TakeIn.partOf(node.store(), true)));
+    public Stream<SourceFile> deleteFiles() {
+        return Stream.concat(positions.values().stream(), equalities.stream());
     }
 
     @Override
@@ -148,7 +147,7 @@ public record CompareFiles(
                         (deletion, target) -> numberOf.get(deletion.file()) instanceof Integer number
                                 ? numbers.get((int) target.file().id()).contains(number)
                                 : KeyJoin.reaches(deletion.file(), target.provenance()))
-                .match(Stream.concat(positions.values().stream(), equalities.stream())
+                .match(deleteFiles()
                         .map(file -> new Deletion(file, 0, Deletion.Role.ADDED))
                         .toList());
         return IntStream.range(0, places.size())

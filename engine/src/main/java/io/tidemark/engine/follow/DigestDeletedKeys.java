@@ -9,6 +9,7 @@ import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Reads what equality deletes hold in a hash index's columns.
@@ -36,6 +37,11 @@ public record DigestDeletedKeys(String layout, List<SourceFile> deletes, int fir
             }
         }
         return new Digested(rows.encode(0, rows.size()));
+    }
+
+    @Override
+    public Stream<SourceFile> deleteFiles() {
+        return deletes.stream();
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
@@ -81,6 +82,11 @@ public record FindDeletes(
     @Override
     public Stream<Slice> outputsIn(Found found) {
         return found.vectors().values().stream().map(VectorRef::slice);
+    }
+
+    @Override
+    public Stream<SourceFile> deleteFiles() {
+        return deletions.stream().map(Deletion::file);
     }
 
     @Override

@@ -24,11 +24,11 @@ public record InspectFiles(
 
     /** Only the last task of a change is not full, and it has the allowance that gives small files their digests at once. */
     @Override
-    public Inspected run(NodeContext node) {
-        return SourceTask.super.run(
+    public NodeContext reading(NodeContext node) {
+        return node.during(
                 files.size() < Mirror.FOOTERS_PER_TASK
-                        ? node.during(TakeIn.of(node.store(), TakeIn.FEATURE_LEVEL))
-                        : node.during(TakeIn.partOf(node.store(), true)));
+                        ? TakeIn.of(node.store(), TakeIn.FEATURE_LEVEL)
+                        : TakeIn.partOf(node.store(), true));
     }
 
     @Override

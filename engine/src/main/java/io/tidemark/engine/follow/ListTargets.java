@@ -4,6 +4,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the data files that position deletes name, where their entry does not say. */
 public record ListTargets(String layout, List<SourceFile> deletes) implements SourceTask<ListTargets.Locations> {
@@ -21,6 +22,11 @@ public record ListTargets(String layout, List<SourceFile> deletes) implements So
                         file -> source.positions(file).keySet().stream()
                                 .sorted()
                                 .toList()));
+    }
+
+    @Override
+    public Stream<SourceFile> deleteFiles() {
+        return deletes.stream();
     }
 
     @Override

@@ -28,6 +28,11 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
     }
 
     @Override
+    public Stream<SourceFile> deleteFiles() {
+        return deletes.stream();
+    }
+
+    @Override
     public Class<Keys> resultType() {
         return Keys.class;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads equality deletes that have the same columns, for a {@link KeyJoin}. */
 @Since(4)
@@ -49,6 +50,11 @@ public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ra
             return file;
         });
         return new Shuffled(keys.finish(), hashes, count.get());
+    }
+
+    @Override
+    public Stream<SourceFile> deleteFiles() {
+        return deletes.stream();
     }
 
     @Override

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Task;
+import java.util.stream.Stream;
 
 /** Work on a source's lists of files, or on the files. */
 @JsonSubTypes({
@@ -27,10 +29,21 @@ public interface SourceTask<R> extends Task<R> {
 
     R run(NodeContext node, SourceReader source);
 
+    /** The delete files that it opens. */
+    default Stream<SourceFile> deleteFiles() {
+        return Stream.empty();
+    }
+
+    /** The node as this task reads through it. */
+    default NodeContext reading(NodeContext node) {
+        return SmallDeleteFiles.keptBy(node, deleteFiles());
+    }
+
     @Override
     default R run(NodeContext node) {
+        NodeContext own = reading(node);
         try {
-            return run(node, node.sources().reader(layout(), node.store(), node.scheduler(), node.cache()));
+            return run(own, node.sources().reader(layout(), own.store(), node.scheduler(), node.cache()));
         } catch (TidemarkException e) {
             // Reported as damage, a file that only this worker cannot see is not held against the source.
             throw e.getCause() instanceof DamagedObjectException damage ? damage : e;

@@ -4,6 +4,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.task.Task;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -32,9 +33,8 @@ public record GiveUp(Term term, boolean vouched) {
                                 ofDeletes.keySet().stream(), archive.stream().map(ReceiptRun::location)));
         ofDeletes.keySet().retainAll(locations);
 
-        List<DataFile> files = state.retainedFiles()
-                .filter(file -> locations.contains(file.source().location()))
-                .toList();
+        List<DataFile> files =
+                state.retainedFiles(FileQuery.locatedAt(locations)).toList();
         Map<String, Task<?>> others = new TreeMap<>(ofDeletes);
         archive.stream()
                 .filter(run -> locations.contains(run.location()))

@@ -148,10 +148,10 @@ class FollowedUpsertsTest {
             assertThat(reads).allMatch(call -> call.from().startsWith("worker"));
             assertThat(reads.stream()
                             .collect(Collectors.groupingBy(Call::subject, Collectors.counting()))
-                            .values())
-                    .as("a look, the footer and the keys")
+                            .entrySet())
+                    .as("a look, the keys, and the footer, which a tiny cache may lose")
                     .hasSizeGreaterThan(FILES)
-                    .allMatch(requests -> requests <= 3);
+                    .allMatch(requests -> requests.getValue() <= 4);
         });
     }
 
