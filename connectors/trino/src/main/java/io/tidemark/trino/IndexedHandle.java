@@ -1,0 +1,116 @@
+package io.tidemark.trino;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import io.tidemark.connector.Field;
+import io.tidemark.connector.Indexes;
+import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.predicate.TupleDomain;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Iceberg takes it for its own handle. What it adds stays on the coordinator, and {@code EXPLAIN} prints its text. */
+public final class IndexedHandle extends IcebergTableHandle {
+    /** Iceberg keeps no condition on a UUID. Trino still tests these itself. */
+    private final TupleDomain<IcebergColumnHandle> uuidFilter;
+
+    private final Prospect prospect;
+    private volatile @Nullable String outcome;
+
+    IndexedHandle(IcebergTableHandle stock, TupleDomain<IcebergColumnHandle> uuidFilter, Prospect prospect) {
+        super(
+                stock.getSchemaName(),
+                stock.getTableName(),
+                stock.getTableType(),
+                stock.getSnapshotId(),
+                stock.getTableSchemaJson(),
+                stock.getSpecId(),
+                stock.getPartitionSpecJsons(),
+                stock.getFormatVersion(),
+                stock.getUnenforcedPredicate(),
+                stock.getEnforcedPredicate(),
+                stock.getLimit(),
+                stock.getProjectedColumns(),
+                stock.getNameMappingJson(),
+                stock.getTableLocation(),
+                stock.getStorageProperties(),
+                stock.getTablePartitioning(),
+                stock.isRecordScannedFiles(),
+                stock.getMaxScannedFileSize(),
+                stock.getConstraintColumns(),
+                stock.getForAnalyze());
+        this.uuidFilter = uuidFilter;
+        this.prospect = prospect;
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static IndexedHandle onWorker(IcebergTableHandle stock) {
+        return new IndexedHandle(stock, TupleDomain.all(), new Prospect.None("The coordinator plans"));
+    }
+
+    static TupleDomain<IcebergColumnHandle> uuidFilterOf(ConnectorTableHandle table) {
+        return table instanceof IndexedHandle indexed ? indexed.uuidFilter : TupleDomain.all();
+    }
+
+    Prospect prospect() {
+        return prospect;
+    }
+
+    ScanFilter filterWith(TupleDomain<IcebergColumnHandle> dynamic) {
+        return new ScanFilter(
+                getEnforcedPredicate(), TupleDomain.intersect(List.of(getUnenforcedPredicate(), uuidFilter, dynamic)));
+    }
+
+    /** For {@code EXPLAIN ANALYZE}, which prints the handle after the scan. */
+    void report(String outcome) {
+        this.outcome = outcome;
+    }
+
+    static String noIndex(String reason) {
+        return "no index (" + reason + ")";
+    }
+
+    @Override
+    public String toString() {
+        return super.toString() + " tidemark: " + Objects.requireNonNullElseGet(outcome, this::forecast);
+    }
+
+    private String forecast() {
+        return switch (prospect) {
+            case Prospect.None none -> noIndex(none.reason());
+            case Prospect.Indexed known -> {
+                List<String> forFilter = filterWith(TupleDomain.all()).servedBy(known.indexes());
+                yield forFilter.isEmpty()
+                        ? noIndex(ScanFilter.UNSERVED) + forJoins(known)
+                        : "index " + String.join(", ", forFilter);
+            }
+        };
+    }
+
+    /** A connector learns of a dynamic filter only when the scan starts. */
+    private String forJoins(Prospect.Indexed known) {
+        Set<Field> read = getProjectedColumns().stream()
+                .filter(known::covers)
+                .map(column -> Field.iceberg(column.getId()))
+                .collect(Collectors.toSet());
+        List<String> names = known.indexes().list().stream()
+                .filter(index -> read.contains(index.fields().getFirst()))
+                .map(Indexes.Index::name)
+                .toList();
+        return names.isEmpty() ? "" : ", but a join can use " + String.join(", ", names);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof IndexedHandle handle && super.equals(other) && uuidFilter.equals(handle.uuidFilter);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(super.hashCode(), uuidFilter);
+    }
+}

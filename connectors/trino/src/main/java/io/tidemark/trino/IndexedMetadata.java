@@ -1,0 +1,163 @@
+package io.tidemark.trino;
+
+import io.tidemark.connector.Indexes;
+import io.tidemark.connector.PlanClient;
+import io.tidemark.connector.Source;
+import io.trino.plugin.base.classloader.ClassLoaderSafeConnectorMetadata;
+import io.trino.plugin.iceberg.IcebergColumnHandle;
+import io.trino.plugin.iceberg.IcebergMetadata;
+import io.trino.plugin.iceberg.IcebergTableHandle;
+import io.trino.plugin.iceberg.IcebergTableName;
+import io.trino.plugin.iceberg.LoadedTables;
+import io.trino.spi.classloader.ThreadContextClassLoader;
+import io.trino.spi.connector.ColumnHandle;
+import io.trino.spi.connector.ConnectorAnalyzeMetadata;
+import io.trino.spi.connector.ConnectorMetadata;
+import io.trino.spi.connector.ConnectorPartitioningHandle;
+import io.trino.spi.connector.ConnectorSession;
+import io.trino.spi.connector.ConnectorTableHandle;
+import io.trino.spi.connector.ConnectorTableMetadata;
+import io.trino.spi.connector.Constraint;
+import io.trino.spi.connector.ConstraintApplicationResult;
+import io.trino.spi.connector.LimitApplicationResult;
+import io.trino.spi.connector.ProjectionApplicationResult;
+import io.trino.spi.expression.ConnectorExpression;
+import io.trino.spi.predicate.TupleDomain;
+import io.trino.spi.session.PropertyMetadata;
+import io.trino.spi.statistics.TableStatisticsMetadata;
+import io.trino.spi.type.UuidType;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+
+/** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged. */
+final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
+    static final PropertyMetadata<Boolean> USE_INDEXES = PropertyMetadata.booleanProperty(
+            "use_indexes", "Ask Tidemark for the rows of selective scans", true, false);
+
+    private final IcebergMetadata transaction;
+    private final PlanClient client;
+
+    IndexedMetadata(ConnectorMetadata iceberg, IcebergMetadata transaction, PlanClient client) {
+        super(iceberg, TidemarkConnector.LOADER);
+        this.transaction = transaction;
+        this.client = client;
+    }
+
+    @Override
+    public Optional<ConstraintApplicationResult<ConnectorTableHandle>> applyFilter(
+            ConnectorSession session, ConnectorTableHandle table, Constraint constraint) {
+        TupleDomain<IcebergColumnHandle> before = IndexedHandle.uuidFilterOf(table);
+        TupleDomain<IcebergColumnHandle> uuids = before.intersect(constraint
+                .getSummary()
+                .transformKeys(IcebergColumnHandle.class::cast)
+                .filter((column, _) -> column.getType().equals(UuidType.UUID)));
+        return super.applyFilter(session, table, constraint)
+                .or(() -> uuids.equals(before)
+                        ? Optional.empty()
+                        : Optional.of(new ConstraintApplicationResult<>(
+                                table, constraint.getSummary(), constraint.getExpression(), false)))
+                .map(result -> result.transform(derived -> indexed(session, derived, uuids)));
+    }
+
+    @Override
+    public Optional<ProjectionApplicationResult<ConnectorTableHandle>> applyProjection(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            List<ConnectorExpression> projections,
+            Map<String, ColumnHandle> assignments) {
+        return super.applyProjection(session, table, projections, assignments)
+                .map(result -> new ProjectionApplicationResult<>(
+                        indexed(session, result.getHandle(), IndexedHandle.uuidFilterOf(table)),
+                        result.getProjections(),
+                        result.getAssignments(),
+                        result.isPrecalculateStatistics()));
+    }
+
+    @Override
+    public Optional<LimitApplicationResult<ConnectorTableHandle>> applyLimit(
+            ConnectorSession session, ConnectorTableHandle table, long limit) {
+        return super.applyLimit(session, table, limit)
+                .map(result -> new LimitApplicationResult<>(
+                        indexed(session, result.getHandle(), IndexedHandle.uuidFilterOf(table)),
+                        result.isLimitGuaranteed(),
+                        result.isPrecalculateStatistics()));
+    }
+
+    @Override
+    public Optional<ConnectorTableHandle> applyPartitioning(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Optional<ConnectorPartitioningHandle> partitioning,
+            List<ColumnHandle> columns) {
+        return super.applyPartitioning(session, table, partitioning, columns)
+                .map(derived -> indexed(session, derived, IndexedHandle.uuidFilterOf(table)));
+    }
+
+    @Override
+    public TableStatisticsMetadata getStatisticsCollectionMetadataForWrite(
+            ConnectorSession session, ConnectorTableMetadata table, boolean replace) {
+        return DistinctValuesSketch.usedIn(super.getStatisticsCollectionMetadataForWrite(session, table, replace));
+    }
+
+    @Override
+    public ConnectorAnalyzeMetadata getStatisticsCollectionMetadata(
+            ConnectorSession session, ConnectorTableHandle table, Map<String, Object> properties) {
+        ConnectorAnalyzeMetadata stock = super.getStatisticsCollectionMetadata(session, table, properties);
+        return new ConnectorAnalyzeMetadata(
+                stock.getTableHandle(), DistinctValuesSketch.usedIn(stock.getStatisticsMetadata()));
+    }
+
+    private ConnectorTableHandle indexed(
+            ConnectorSession session, ConnectorTableHandle derived, TupleDomain<IcebergColumnHandle> uuids) {
+        IcebergTableHandle handle = (IcebergTableHandle) derived;
+        return new IndexedHandle(handle, uuids, prospect(session, handle));
+    }
+
+    /** An index does not know the value that a column's default gives to older rows. */
+    private static Indexes withoutDefaults(Indexes indexes, Table table) {
+        return indexes.list().isEmpty()
+                ? indexes
+                : new Indexes(
+                        indexes.list().stream()
+                                .filter(index -> index.fields().stream()
+                                        .noneMatch(field ->
+                                                table.schema().findField(field.id()) instanceof Types.NestedField column
+                                                        && column.initialDefaultLiteral() != null))
+                                .toList(),
+                        "The indexed columns have defaults");
+    }
+
+    private Prospect prospect(ConnectorSession session, IcebergTableHandle handle) {
+        if (!session.getProperty(USE_INDEXES.getName(), Boolean.class)) {
+            return new Prospect.None("use_indexes is off");
+        }
+        if (handle.getSnapshotId().isEmpty()) {
+            return new Prospect.None("The table is empty");
+        }
+        // OPTIMIZE removes every file that Iceberg lists, and a limit counts the rows of each.
+        if (handle.isRecordScannedFiles() || handle.getLimit().isPresent()) {
+            return new Prospect.None("The query reads whole files");
+        }
+        if (IcebergTableName.isMaterializedViewStorage(handle.getTableName())) {
+            return new Prospect.None("It is a materialized view");
+        }
+        try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
+            Table table = LoadedTables.of(transaction, session, handle);
+            String uuid = ((HasTableOperations) table).operations().current().uuid();
+            Snapshot snapshot = table.snapshot(handle.getSnapshotId().orElseThrow());
+            if (uuid == null || snapshot == null) {
+                return new Prospect.None("The table's metadata lacks its UUID or the snapshot");
+            }
+            Source source = Source.iceberg(uuid, table.location());
+            Indexes indexes = withoutDefaults(client.indexes(source), table);
+            return indexes.list().isEmpty()
+                    ? new Prospect.None(indexes.reason())
+                    : new Prospect.Indexed(source, snapshot.snapshotId(), snapshot.manifestListLocation(), indexes);
+        }
+    }
+}
