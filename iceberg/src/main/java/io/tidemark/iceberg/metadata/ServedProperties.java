@@ -64,6 +64,8 @@ public final class ServedProperties {
                 stored.put(name, value);
             }
         });
+        // This is how Trino asks for no codec. If it were served that, it would remove it in its first append.
+        stored.remove(TableProperties.PARQUET_COMPRESSION, "");
         return stored;
     }
 

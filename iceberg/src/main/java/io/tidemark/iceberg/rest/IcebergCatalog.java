@@ -129,7 +129,10 @@ public final class IcebergCatalog {
         rowFiles = new RowFiles(context);
         earlySettling = new EarlySettling(context.scheduler(), server);
 
-        namespaces = new NamespaceRoutes(server, new Namespaces(context.store(), context.scheduler()));
+        namespaces = new NamespaceRoutes(
+                server,
+                new Namespaces(context.store(), context.scheduler()),
+                TableCommitter.namespaceLocation(context));
         routes.put(Endpoint.V1_LIST_NAMESPACES, call -> namespaces.list(call.query.getOrDefault("parent", "")));
         routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller));
         routes.put(Endpoint.V1_LOAD_NAMESPACE, call -> namespaces.load(call.id.namespace()));

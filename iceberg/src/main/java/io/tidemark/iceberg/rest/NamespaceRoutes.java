@@ -20,7 +20,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.pcollections.TreePMap;
 
 /** The catalog's routes for namespaces, which have one level. {@code default} always exists. */
-record NamespaceRoutes(Server server, Namespaces stored) {
+record NamespaceRoutes(Server server, Namespaces stored, String location) {
     boolean exists(String namespace) {
         return namespace.equals(DEFAULT_NAMESPACE) || stored.all().containsKey(namespace);
     }
@@ -55,7 +55,7 @@ record NamespaceRoutes(Server server, Namespaces stored) {
     }
 
     Reply load(String name) {
-        return described(name, propertiesIn(stored.all(), name));
+        return described(name, TreePMap.singleton("location", location).plusAll(propertiesIn(stored.all(), name)));
     }
 
     Reply update(String name, JsonNode request, Caller caller) {

@@ -63,11 +63,20 @@ public final class TableCommitter {
         this.policy = policy;
     }
 
+    /**
+     * Trino stages a creation only if it can derive a location from its namespace's. Otherwise a statement that fails
+     * leaves an empty table. Nothing is stored here, since the reply names the table's real place.
+     */
+    public static String namespaceLocation(NodeContext context) {
+        return IcebergPaths.of(context.store(), "chosen-by-the-server");
+    }
+
     /** The table that a create request describes. If it is only staged, cleanup is told of the folder that it gets. */
     public TableHeader define(String name, JsonNode request) {
         Updates.checkUnpartitioned(request.path("partition-spec").path("fields").isEmpty());
         Updates.checkUnsorted(request.path("write-order").path("fields").isEmpty());
-        if (request.hasNonNull("location")) {
+        if (request.hasNonNull("location")
+                && !request.get("location").asText().startsWith(namespaceLocation(context) + "/")) {
             throw locationRefused();
         }
         TableHeader header = Json.read(
