@@ -19,7 +19,8 @@ import picocli.CommandLine.Command;
             DeltaBench.class,
             FollowBench.class,
             SparkBench.class,
-            SqlBench.class
+            SqlBench.class,
+            TrinoBench.class
         })
 public final class InteropBench {
     private InteropBench() {}

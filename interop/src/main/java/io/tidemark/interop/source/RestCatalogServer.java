@@ -80,7 +80,7 @@ public final class RestCatalogServer implements AutoCloseable {
                 MetadataIO.FOLDER,
                 folder.toString());
         catalog.initialize("lake", jdbcProperties);
-        catalog.createNamespace(NAMESPACE);
+        catalog.createNamespace(NAMESPACE, Map.of("location", warehouse + "/" + NAMESPACE));
         http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         http.createContext("/", this::handle);
         http.setExecutor(threads);
@@ -208,9 +208,12 @@ public final class RestCatalogServer implements AutoCloseable {
             case "GET /v1/namespaces" -> CatalogHandlers.listNamespaces(catalog, Namespace.empty());
             case "GET /v1/namespaces/db" -> CatalogHandlers.loadNamespace(catalog, NAMESPACE);
             case "GET /v1/namespaces/db/tables" -> CatalogHandlers.listTables(catalog, NAMESPACE);
-            case "POST /v1/namespaces/db/tables" ->
-                CatalogHandlers.createTable(
-                        catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class));
+            case "POST /v1/namespaces/db/tables" -> {
+                CreateTableRequest request = JSON.readValue(exchange.getRequestBody(), CreateTableRequest.class);
+                yield request.stageCreate()
+                        ? CatalogHandlers.stageTableCreate(catalog, NAMESPACE, request)
+                        : CatalogHandlers.createTable(catalog, NAMESPACE, request);
+            }
             case "POST /v1/namespaces/db/register" ->
                 CatalogHandlers.registerTable(
                         catalog, NAMESPACE, JSON.readValue(exchange.getRequestBody(), RegisterTableRequest.class));
