@@ -1,0 +1,78 @@
+from collections.abc import Sequence
+from typing import Literal, Self
+from urllib.parse import quote
+
+from ._changes import create_index
+from ._index import Index
+from ._servers import Servers
+from ._types import TableInfo
+
+
+class Table:
+    """A handle on a table, by name."""
+
+    def __init__(self, servers: Servers, name: str) -> None:
+        self.name = name
+        self._servers = servers
+        self._path = f"/v1/tables/{quote(name, safe='')}"
+
+    def info(self) -> TableInfo:
+        info: TableInfo = self._servers.read(self._path)
+        return info
+
+    def index(self, name: str) -> Index:
+        return Index(self._servers, self._path, name)
+
+    def create_index(
+        self,
+        name: str,
+        columns: Sequence[str],
+        *,
+        include: Sequence[str] = (),
+        layout: Literal["sorted", "hash"] | None = None,
+        max_rows_per_second: int | None = None,
+    ) -> Index:
+        """Starts a build and returns at once."""
+        definition = {
+            "columns": columns,
+            "include": include or None,
+            "layout": layout,
+            "max_rows_per_second": max_rows_per_second,
+        }
+        create_index(self._servers, self._path, name, definition)
+        return self.index(name)
+
+
+class Client:
+    """A connection to a cluster. Threads may share it, but a forked process needs its own.
+
+    `servers` is a list of URLs, or one text with commas. A server that is silent for `timeout` seconds counts as failed. A call
+    is repeated on one server after another for `patience` seconds, and then raises `unavailable`.
+    """
+
+    def __init__(
+        self,
+        servers: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        timeout: float = 30,
+        patience: float = 60,
+    ) -> None:
+        urls = servers.split(",") if isinstance(servers, str) else servers
+        self._servers = Servers(urls, token, ca_file, timeout, patience)
+
+    def table(self, name: str) -> Table:
+        return Table(self._servers, name)
+
+    def table_names(self) -> list[str]:
+        return list(self._servers.read("/v1/tables")["tables"])
+
+    def close(self) -> None:
+        self._servers.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,32 @@
+"""A lookup's conditions. A value for several columns is a tuple, and no comparison matches null."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Match:
+    fields: Mapping[str, object]
+
+
+def equals(value: object) -> Match:
+    return Match({"equals": value})
+
+
+def one_of(values: Iterable[object]) -> Match:
+    if isinstance(values, str | bytes):
+        raise TypeError("one_of takes several values. Use equals for one.")
+    return Match({"in": list(values)})
+
+
+def prefix(start: object) -> Match:
+    return Match({"prefix": start})
+
+
+def between(start: object = None, end: object = None) -> Match:
+    """The end is exclusive. None leaves that side open."""
+    return Match({"from": start, "to": end})
+
+
+def is_null() -> Match:
+    return Match({"is_null": True})

@@ -1,0 +1,51 @@
+"""The HTTP API's objects. A server may send more fields."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from typing import Literal, TypedDict
+
+
+class Version(TypedDict, total=False):
+    """Which state of a table to read. The default is the latest."""
+
+    at: int
+    at_time: datetime
+    snapshot_id: int
+    max_lag_ms: int
+
+
+class ReadOptions(Version, total=False):
+    columns: Sequence[str]
+    order: Literal["index", "address"]
+    descending: bool
+    limit: int
+    after: str | None
+
+
+class Column(TypedDict):
+    name: str
+    type: str
+    required: bool
+
+
+class IndexStatus(TypedDict):
+    name: str
+    columns: list[str]
+    include: list[str]
+    layout: Literal["sorted", "hash"]
+    state: Literal["building", "ready", "failed"]
+    reason: str | None
+    rows_done: int
+    rows_total: int
+    plan_instant: int
+    ready_instant: int | None
+
+
+class TableInfo(TypedDict):
+    name: str
+    id: str
+    columns: list[Column]
+    key: list[str]
+    instant: int
+    oldest_instant: int
+    indexes: list[IndexStatus]

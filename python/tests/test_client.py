@@ -1,0 +1,239 @@
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import UTC, date, datetime
+from decimal import Decimal
+from pathlib import Path
+
+import pyarrow as pa
+import urllib3
+from proxy import Proxy
+from tidemark import Client, TidemarkError, between, equals, is_null, one_of, prefix
+
+COMMAND = Path(__file__).parents[2] / "bin/tidemark"
+TOKEN = uuid.uuid4().hex
+servers = []
+
+
+def setUpModule():
+    folder = unittest.enterModuleContext(tempfile.TemporaryDirectory())
+    environment = os.environ | {"TIDEMARK_TOKEN": TOKEN}
+
+    def cluster(*arguments):
+        subprocess.run([COMMAND, "cluster", *arguments, "--dir", folder], env=environment, check=True)
+
+    unittest.addModuleCleanup(cluster, "down")
+    cluster("up", "--servers=3", "--workers=1", "--server-heap-mib=768", "--worker-heap-mib=768", "--slots=2")
+    servers.extend(n for n in json.loads(Path(folder, "cluster.json").read_text())["nodes"] if n["role"] == "server")
+
+
+def post(path, content_type="application/json", **content):
+    headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": content_type, "Tidemark-Request": uuid.uuid4().hex}
+    retries = urllib3.Retry(10, allowed_methods=None, status_forcelist=[503], backoff_factor=0.1)
+    reply = urllib3.request("POST", servers[0]["url"] + path, headers=headers, retries=retries, timeout=60, **content)
+    assert reply.status == 200, reply.data
+    return reply.json()
+
+
+def cut(keep):
+    return lambda exchange: exchange.answer(exchange.forward(), keep)
+
+
+def lose_reply(then=lambda: None):
+    return lambda exchange: (exchange.forward(), then())
+
+
+def ids(batches):
+    return [number for batch in batches for number in batch["id"].to_pylist()]
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.table = self.connect().table("t" + uuid.uuid4().hex)
+
+    def connect(self, **options):
+        return self.enterContext(Client([server["url"] for server in servers], **{"token": TOKEN} | options))
+
+    def through(self, *faults):
+        proxy = self.enterContext(Proxy(servers[0]["url"], faults))
+        self.addCleanup(lambda: self.assertEqual(proxy.faults, []))
+        return self.enterContext(Client(proxy.url, token=TOKEN)).table(self.table.name)
+
+    def create(self, **types):
+        post(
+            "/v1/tables", json={"name": self.table.name, "columns": [{"name": n, "type": t} for n, t in types.items()]}
+        )
+
+    def write(self, rows):
+        path = f"/v1/tables/{self.table.name}"
+        part = post(f"{path}/parts?kind=rows", "application/x-ndjson", body="\n".join(map(json.dumps, rows)))["part"]
+        return post(f"{path}/commits", json={"request_id": uuid.uuid4().hex, "parts": [part]})["instant"]
+
+    def numbers(self, count, width=1):
+        self.create(id="long", text="string")
+        self.write({"id": n, "text": str(n).ljust(width)} for n in range(count))
+        return self.build("id")
+
+    def build(self, *columns, name=None):
+        index = self.table.create_index(name or "_".join(columns), columns)
+        index.wait()
+        return index
+
+    def index_names(self):
+        return [index["name"] for index in self.table.info()["indexes"]]
+
+    @contextmanager
+    def raises(self, code):
+        with self.assertRaises(TidemarkError) as caught:
+            yield
+        self.assertEqual(caught.exception.code, code, caught.exception)
+
+    def test_every_type_is_found_by_the_value_that_it_comes_back_as(self):
+        key = uuid.uuid4()
+        cases = [
+            ("string", "é😀", "é😀"),
+            ("long", 2**63 - 1, 2**63 - 1),
+            ("float", 0.1, 0.10000000149011612),
+            ("double", "-Infinity", float("-inf")),
+            ("boolean", False, False),
+            ("decimal(38,9)", "0.000000001", Decimal("1E-9")),
+            ("date", "0001-01-01", date.min),
+            ("timestamp", "1969-12-31T23:59:59.000001", datetime(1969, 12, 31, 23, 59, 59, 1)),
+            ("timestamptz", "2027-01-01T01:00:00+01:00", datetime(2027, 1, 1, tzinfo=UTC)),
+            ("uuid", str(key), key),
+            ("binary", "AP8=", b"\0\xff"),
+        ]
+        types, written, row = ({f"c{n}": field for n, field in enumerate(fields)} for fields in zip(*cases))
+        self.create(**types)
+        self.write([written, {}])
+        for name, value in row.items():
+            with self.subTest(types[name]):
+                index = self.build(name)
+                page = index.lookup(equals(value))
+                self.assertEqual(page.rows, [row])
+                self.assertEqual(index.count(one_of(page.arrow[name])), 1)
+                self.assertEqual(index.lookup(is_null()).rows, [dict.fromkeys(row)])
+
+    def test_conditions_and_options(self):
+        by_id, pair = self.numbers(20), self.build("text", "id")
+        before = self.table.info()["instant"]
+        self.write([{"id": 20, "text": "1"}])
+        self.assertEqual(pair.lookup(equals(("1", 20)), columns=["id"]).rows, [{"id": 20}])
+        self.assertEqual([pair.count(prefix("1")), pair.count(prefix("1"), at=before)], [12, 11])
+        self.assertEqual(ids(by_id.batches(between(3, 6), descending=True)), [5, 4, 3])
+        self.assertEqual(by_id.lookup(one_of([])).arrow.shape, (0, 2))
+
+    def test_bad_requests_say_what_is_wrong(self):
+        index = self.numbers(1)
+        with self.raises("invalid"):
+            index.lookup(equals("x"))
+        with self.raises("not_found"):
+            self.table.index("..").drop()
+        with self.raises("exists"):
+            self.build("id")
+        with self.raises("unauthorized"):
+            self.connect(token="wrong").table_names()
+        self.assertRaises(TypeError, one_of, "12")
+        self.assertRaises(ValueError, Client, "127.0.0.1:7420")
+
+    def test_threads_share_a_client(self):
+        index = self.numbers(200)
+        with ThreadPoolExecutor(8) as pool:
+            found = list(pool.map(lambda n: ids(index.batches(equals(n))), range(200)))
+        self.assertEqual(found, [[n] for n in range(200)])
+
+    def test_pages_stay_at_one_instant(self):
+        pages = []
+        for page in self.numbers(25).pages(between(), limit=10):
+            pages.append(page.arrow)
+            self.write([{"id": 99, "text": "late"}])
+        self.assertEqual((len(pages), ids(pages)), (3, list(range(25))))
+
+    def test_a_reply_that_is_cut_anywhere_is_finished(self):
+        self.numbers(3)
+        # Arrow's messages end at multiples of 8.
+        for keep in [*range(0, 600, 8), -8, -1]:
+            with self.subTest(keep):
+                self.assertEqual(ids(self.through(cut(keep)).index("id").batches(between())), [0, 1, 2])
+
+    def test_a_stream_goes_on_at_its_own_instant(self):
+        self.numbers(3000, width=1000)
+        reader = self.through(cut(1_500_000), cut(2_500_000)).index("id").batches(between())
+        self.write([{"id": 0, "text": "late"}])
+        self.assertEqual(ids(reader), list(range(3000)))
+
+    def test_a_reply_that_is_always_cut_never_looks_complete(self):
+        self.numbers(3)
+        with self.raises("unavailable"):
+            self.through(*[cut(-8)] * 3).index("id").lookup(between())
+        with self.raises("unavailable"):
+            list(self.through(*[cut(-8)] * 3).index("id").batches(between()))
+
+    def test_a_stream_is_not_finished_from_another_index_of_the_name(self):
+        self.create(id="long", other="long", text="string")
+        self.write({"id": n, "other": -n, "text": "x" * 1000} for n in range(3000))
+        index = self.build("id")
+        reader = self.through(cut(1_500_000)).index("id").batches(between(), order="index")
+        reader.read_next_batch()
+        index.drop()
+        self.build("other", name="id")
+        self.assertRaises(TidemarkError, reader.read_all)
+
+    def test_a_gateways_error_is_tried_again(self):
+        self.numbers(3)
+        self.assertEqual(self.through(lambda exchange: exchange.send_error(502)).index("id").count(between()), 3)
+
+    def test_a_build_reports_its_progress_and_its_failure(self):
+        self.numbers(100_000)
+        slow, states = self.table.create_index("slow", ["text"], max_rows_per_second=1), []
+        self.assertRaises(TimeoutError, slow.wait, 0, lambda status: states.append(status["state"]))
+        self.assertEqual(states, ["building"])
+        self.through(lose_reply()).index("slow").abort()
+        with self.raises("not_ready"):
+            slow.wait()
+
+    def test_a_creation_whose_reply_is_lost_succeeds(self):
+        self.numbers(3)
+        self.assertEqual(
+            self.through(lose_reply()).create_index("text", ["text"], include=["id"]).wait()["include"], ["id"]
+        )
+
+    def test_a_repeat_does_not_bring_back_a_dropped_index(self):
+        self.numbers(3)
+        with self.raises("unavailable"):
+            self.through(lose_reply(then=self.table.index("text").drop)).create_index("text", ["text"])
+        self.assertEqual(self.index_names(), ["id"])
+
+    def test_a_repeat_does_not_drop_the_next_index_of_the_name(self):
+        self.numbers(3)
+        self.through(lose_reply(then=lambda: self.build("id"))).index("id").drop()
+        self.assertEqual(self.index_names(), ["id"])
+
+    def test_a_late_copy_does_not_bring_back_a_dropped_index(self):
+        self.numbers(3)
+        held = []
+        self.through(held.append).create_index("text", ["text"]).drop()
+        self.assertEqual(held[0].forward().status, 503)
+        self.assertEqual(self.index_names(), ["id"])
+
+    def test_a_stream_outlives_a_frozen_server_and_a_killed_one(self):
+        self.numbers(40_000, width=1000)
+        for fault in (signal.SIGSTOP, signal.SIGKILL):
+            client = self.connect(timeout=3)
+            reader = client.table(self.table.name).index("id").batches(between())
+            victim = servers[client._servers._current]
+            os.kill(victim["pid"], fault)
+            try:
+                self.assertEqual(ids(reader), list(range(40_000)))
+                self.assertIsNot(servers[client._servers._current], victim)
+            finally:
+                if fault == signal.SIGSTOP:
+                    os.kill(victim["pid"], signal.SIGCONT)
+                else:
+                    servers.remove(victim)
