@@ -45,6 +45,25 @@ public final class Flink implements AutoCloseable {
         return "CREATE CATALOG " + name + " WITH ('type' = 'iceberg', 'catalog-type' = 'rest', 'uri' = '" + uri + "')";
     }
 
+    /** The statement that loads our connector, which the launcher builds. */
+    public static String addConnector(Path launcher) {
+        return "ADD JAR '"
+                + launcher.toAbsolutePath()
+                        .resolveSibling("../../connectors/flink/target/tidemark-flink.jar")
+                        .normalize()
+                + "'";
+    }
+
+    public static String lookupTable(String name, String columns, List<String> servers, String table) {
+        return "CREATE TABLE %s (%s) WITH ('connector' = 'tidemark', 'uri' = '%s', 'table' = '%s')"
+                .formatted(name, columns, String.join(",", servers), table);
+    }
+
+    /** Splits a printed row at its commas. */
+    public static List<String> fieldsOf(String row) {
+        return List.of(row.substring(row.indexOf('[') + 1, row.length() - 1).split(", ", -1));
+    }
+
     /** What a SELECT has printed so far, as in {@code +I[1, a]}. */
     public List<String> rows() {
         return read("rows.txt").lines().toList();

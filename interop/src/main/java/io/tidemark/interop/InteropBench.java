@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             AppendBench.class,
             CoveredBench.class,
             DeltaBench.class,
+            FlinkBench.class,
             FollowBench.class,
             SparkBench.class,
             SqlBench.class,
