@@ -141,6 +141,8 @@ class RealCatalogsTest {
                 .hasMessageContaining("--allow");
         cluster.client.follow("t", "trusted", "db.tables", null);
         appendAndFind();
+        assertThatThrownBy(() -> cluster.client.follow("u", "plain", "db.tables", null))
+                .hasMessageContaining("--allow");
         assertThat(catalog.lastAuthorizationOfAFollower())
                 .startsWith("AWS4-HMAC-SHA256")
                 .contains("/s3tables/");

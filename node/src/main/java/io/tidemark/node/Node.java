@@ -203,7 +203,12 @@ public final class Node implements AutoCloseable {
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
         metrics.watch(counted, cache);
-        IcebergSources sources = new IcebergSources(catalogs, store, followed, scheduler, places::note);
+        IcebergSources sources = new IcebergSources(
+                catalogs,
+                store,
+                catalog -> imports.forSources(location -> places.has(catalog, location)),
+                scheduler,
+                places::note);
         stops.push(sources::close);
         NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings)
                 .following(new DeltaSources(sources, store, imports.forSources(_ -> false), scheduler, cache));

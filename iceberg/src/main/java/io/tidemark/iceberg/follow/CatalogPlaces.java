@@ -60,6 +60,12 @@ public final class CatalogPlaces extends ForwardingStore {
         return placeOf(location).isPresent();
     }
 
+    /** Whether this very catalog has. */
+    public boolean has(String catalog, String location) {
+        return catalogs.containsKey(catalog)
+                && placeOf(location).filter(place -> place.isNamedBy(catalog)).isPresent();
+    }
+
     public void note(SourceName table, TableMetadata metadata) {
         if (!catalogs.containsKey(table.catalog())) {
             return;

@@ -29,12 +29,13 @@ import org.apache.iceberg.types.Types.NestedField;
  *
  * @param place where the table's location leads
  */
-record IcebergHead(TableMetadata metadata, SourceColumns columns, String place, String rules) implements SourceHead {
+record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns, String place, String rules)
+        implements SourceHead {
     static final String PLACE = "tidemark-place";
     private static final String RULES = "tidemark-rules";
 
-    IcebergHead(TableMetadata metadata, String place) {
-        this(metadata, SourceColumns.of(metadata.schema()), place, SourceLayout.rules(metadata));
+    IcebergHead(String catalog, TableMetadata metadata, String place) {
+        this(catalog, metadata, SourceColumns.of(metadata.schema()), place, SourceLayout.rules(metadata));
     }
 
     @Override
@@ -64,7 +65,13 @@ record IcebergHead(TableMetadata metadata, SourceColumns columns, String place, 
 
     @Override
     public String layout(boolean spelled) {
-        return SourceLayout.describe(metadata, spelled);
+        return ((ObjectNode) Json.parse(SourceLayout.describe(metadata, spelled)))
+                .put("catalog", catalog)
+                .toString();
+    }
+
+    static String catalogIn(String layout) {
+        return Json.parse(layout).path("catalog").asText();
     }
 
     @Override

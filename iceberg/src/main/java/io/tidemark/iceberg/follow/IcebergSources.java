@@ -54,8 +54,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     private final Scheduler scheduler;
     private final ObjectStore ownStore;
-    private final ImportPolicy policy;
-    private final StoreFileIO io;
+    private final Function<String, ImportPolicy> policies;
     private final String registration;
     private final BiConsumer<SourceName, TableMetadata> onLoad;
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
@@ -65,24 +64,29 @@ public final class IcebergSources implements Sources, AutoCloseable {
     /** @param properties of each catalog, by its name, as Spark takes them */
     public IcebergSources(
             Map<String, Map<String, String>> properties, ObjectStore store, ImportPolicy policy, Scheduler scheduler) {
-        this(properties, store, policy, scheduler, (_, _) -> {});
+        this(properties, store, _ -> policy, scheduler, (_, _) -> {});
     }
 
-    /** @param onLoad is told of each table's metadata before any of its files is read */
+    /**
+     * @param policies the places that a catalog's tables may read, by its name
+     * @param onLoad is told of each table's metadata before any of its files is read
+     */
     public IcebergSources(
             Map<String, Map<String, String>> properties,
             ObjectStore store,
-            ImportPolicy policy,
+            Function<String, ImportPolicy> policies,
             Scheduler scheduler,
             BiConsumer<SourceName, TableMetadata> onLoad) {
         this.onLoad = onLoad;
         this.scheduler = scheduler;
         this.ownStore = store;
-        this.policy = policy;
-        this.io = guarded(store);
+        this.policies = policies;
         this.registration = scheduler.uniqueName();
-        Map<String, String> fileIo = CatalogFileIO.register(registration, io);
-        properties.forEach((name, given) -> catalogs.put(name, new SourceCatalog(name, given, fileIo, io)));
+
+        properties.forEach((name, given) -> {
+            StoreFileIO io = guarded(name, store);
+            catalogs.put(name, new SourceCatalog(name, given, CatalogFileIO.register(registration + name, io), io));
+        });
     }
 
     @Override
@@ -91,13 +95,14 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     public SourceHead headOf(SourceName name, TableMetadata metadata) {
-        return Json.read("metadata of " + name, () -> new IcebergHead(metadata, placeOf(metadata)));
+        return Json.read(
+                "metadata of " + name, () -> new IcebergHead(name.catalog(), metadata, placeOf(name, metadata)));
     }
 
     /** A folder may move and leave a link behind. Only the table's files need to lie in an allowed place. */
-    private String placeOf(TableMetadata metadata) {
+    private String placeOf(SourceName name, TableMetadata metadata) {
         try {
-            return io.locate(metadata.location());
+            return guarded(name.catalog(), ownStore).locate(metadata.location());
         } catch (TidemarkException elsewhere) {
             return metadata.location();
         }
@@ -105,7 +110,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     @Override
     public SourceReader reader(String layout, ObjectStore store, Scheduler threads, ReadCache cache) {
-        return new IcebergReader(new Manifests(SourceLayout.parse(layout), guarded(store)), store, threads, cache);
+        return new IcebergReader(
+                new Manifests(SourceLayout.parse(layout), guarded(IcebergHead.catalogIn(layout), store)),
+                store,
+                threads,
+                cache);
     }
 
     @Override
@@ -138,9 +147,9 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     /** Reads the footer of one of the table's data files, and binds the file as a follower would. */
-    public Function<DataFile, ParquetSource> inspector(TableMetadata metadata, ParquetFiles parquet) {
+    public Function<DataFile, ParquetSource> inspector(TableState table, TableMetadata metadata, ParquetFiles parquet) {
         SourceLayout layout = SourceLayout.of(metadata);
-        Manifests manifests = new Manifests(layout, io);
+        Manifests manifests = new Manifests(layout, io(table));
         return planned -> {
             SourceFile file = manifests.describe(planned);
             return parquet.inspectUnchecked(file.location(), new FileBinding(file, layout)::of);
@@ -148,29 +157,31 @@ public final class IcebergSources implements Sources, AutoCloseable {
     }
 
     /** Throws {@code invalid} for a snapshot whose rows a follower could not tell either. */
-    public void requireSound(TableMetadata metadata, long snapshotId, ReadCache cache) {
+    public void requireSound(TableState table, TableMetadata metadata, long snapshotId, ReadCache cache) {
         if (SourceLayout.droppedPartitionSources(metadata).findAny().isPresent()) {
-            Manifests manifests = new Manifests(SourceLayout.of(metadata), io);
+            Manifests manifests = new Manifests(SourceLayout.of(metadata), io(table));
             new ErasedPartitions(manifests, scheduler, cache)
                     .refuse(manifests.cached(SnapshotParser.toJson(metadata.snapshot(snapshotId), false), cache));
         }
     }
 
-    public StoreFileIO io() {
-        return io;
+    /** Reads what a followed table may. */
+    public StoreFileIO io(TableState table) {
+        return guarded(Objects.requireNonNull(table.following()).source().catalog(), ownStore);
     }
 
     @Override
     public void close() {
         catalogs.values().forEach(SourceCatalog::close);
-        CatalogFileIO.unregister(registration);
+        catalogs.keySet().forEach(name -> CatalogFileIO.unregister(registration + name));
     }
 
     static String withoutSecrets(String message) {
         return SECRETS.matcher(message).replaceAll("***");
     }
 
-    private StoreFileIO guarded(ObjectStore store) {
+    private StoreFileIO guarded(String catalog, ObjectStore store) {
+        ImportPolicy policy = policies.apply(catalog);
         return new StoreFileIO(store, path -> policy.check(IcebergPaths.toUri(path)));
     }
 

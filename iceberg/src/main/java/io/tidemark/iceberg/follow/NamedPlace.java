@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.HasTableOperations;
@@ -93,6 +94,14 @@ final class NamedPlace extends ForwardingStore {
 
     Set<SourceName> tables() {
         return tables;
+    }
+
+    boolean isNamedBy(String catalog) {
+        Predicate<SourceName> itsOwn = table -> table.catalog().equals(catalog);
+        if (tables.stream().noneMatch(itsOwn)) {
+            findTables.run();
+        }
+        return tables.stream().anyMatch(itsOwn);
     }
 
     @Override

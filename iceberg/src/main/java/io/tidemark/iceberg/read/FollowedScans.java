@@ -154,7 +154,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     private Page pageOf(Tasks found, JsonNode token) {
         PlanRequest request = new PlanRequest(token);
         HiddenPartitions hidden = hiddenFrom(token, found.tasks);
-        new MisreadPartitions(planning, sources, metadata, request, hidden)
+        new MisreadPartitions(planning, sources.io(state), metadata, request, hidden)
                 .refuse(found.tasks.stream()
                         .filter(task -> !task.copied())
                         .map(Planned::file)
@@ -187,7 +187,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
         requireSnapshot(metadata, snapshotId);
         try {
-            sources.requireSound(metadata, snapshotId, planning.context().cache());
+            sources.requireSound(state, metadata, snapshotId, planning.context().cache());
             return tasks(request, snapshotId, inShare);
         } catch (MissingObjectException missing) {
             // The source may have expired the snapshot, and deleted its manifests, since the look.
@@ -209,7 +209,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         Expression sent = new PlanRequest(request).expression();
         Expression filter = Json.read("filter", () -> Expressions.rewriteNot(sent));
         OverwrittenManifests overwritten =
-                new OverwrittenManifests(planning.context().cache(), server.source(state), state, sources.io());
+                new OverwrittenManifests(planning.context().cache(), server.source(state), state, sources.io(state));
         boolean itsOwnSchema = request.path("use-snapshot-schema").asBoolean();
         TableScan scan =
                 scanOf(snapshotId, itsOwnSchema, overwritten.io(), null).caseSensitive(caseSensitive);
@@ -302,7 +302,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         if (first.size() <= FEW_FILES) {
             return first;
         }
-        long files = SourceManifests.filesOf(scan.snapshot(), sources.io())
+        long files = SourceManifests.filesOf(scan.snapshot(), sources.io(state))
                 / request.path("shares").asLong();
         planning.memory().accept(files * BYTES_PER_LISTED_FILE + Math.min(files, FILES_PER_PAGE) * BYTES_PER_SENT_FILE);
         return upTo.apply(Integer.MAX_VALUE);
@@ -375,7 +375,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     private TableScan scanOf(long snapshotId, boolean itsOwnSchema, StoreFileIO io, @Nullable Snapshot standIn) {
         TableMetadata seen = metadata;
         if (isReplaced(metadata.snapshot(snapshotId))) {
-            seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io());
+            seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io(state));
         } else if (!itsOwnSchema) {
             seen = TableMetadata.buildFrom(metadata)
                     .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)

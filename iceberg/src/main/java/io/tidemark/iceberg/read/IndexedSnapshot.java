@@ -230,7 +230,9 @@ final class IndexedSnapshot {
     private String locationOf(DataFile file) {
         return locationsByPath.computeIfAbsent(file.location(), path -> {
             String uri = ManifestPaths.uriOf(path);
-            return knowsAll || mirrored.containsKey(uri) ? uri : sources.io().locate(path);
+            return knowsAll || mirrored.containsKey(uri)
+                    ? uri
+                    : sources.io(state).locate(path);
         });
     }
 

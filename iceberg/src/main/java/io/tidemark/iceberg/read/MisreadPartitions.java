@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.iceberg.follow.IcebergSources;
+import io.tidemark.iceberg.metadata.StoreFileIO;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -18,11 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a plan of a followed table if its client would misread a value that is only in a file's partition. */
 record MisreadPartitions(
-        Planning planning,
-        IcebergSources sources,
-        TableMetadata metadata,
-        PlanRequest request,
-        HiddenPartitions hidden) {
+        Planning planning, StoreFileIO io, TableMetadata metadata, PlanRequest request, HiddenPartitions hidden) {
     private static final int PARALLEL_READS = 32;
 
     private record Doubt(String path, NestedField column, Object value, boolean hidden) {}
@@ -43,8 +40,7 @@ record MisreadPartitions(
         }
         Function<List<FileField>, Set<Integer>> held = IcebergSources.columnsHeld(metadata);
         planning.context().scheduler().map(doubts, PARALLEL_READS, doubt -> {
-            List<FileField> fields =
-                    planning.context().parquet().fieldsOf(sources.io().locate(doubt.path));
+            List<FileField> fields = planning.context().parquet().fieldsOf(io.locate(doubt.path));
             if (!held.apply(fields).contains(doubt.column.fieldId())) {
                 if (doubt.hidden) {
                     throw withoutPartition(doubt.column.name() + ", which " + doubt.path + " lacks,");

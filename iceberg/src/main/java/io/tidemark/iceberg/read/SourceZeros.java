@@ -55,7 +55,7 @@ record SourceZeros(
         return zeros.check(floatingColumns(), column -> {
             String name = scan.schema().findColumnName(column.id());
             Function<DataFile, ParquetSource> inspector =
-                    sources.inspector(metadata, zeros.context().parquet());
+                    sources.inspector(state, metadata, zeros.context().parquet());
             return new DroppedZeros.Search<>(
                     name == null ? List.of() : narrowed.apply(Expressions.equal(name, -0.0)),
                     task -> task.file().recordCount(),
@@ -104,7 +104,7 @@ record SourceZeros(
             return true;
         }
         TableState now = server.table(state.name());
-        String location = sources.io().locate(task.file().location());
+        String location = sources.io(state).locate(task.file().location());
         return !now.id().equals(state.id())
                 || now.filesAt(at)
                         .filter(file -> file.source().location().equals(location))

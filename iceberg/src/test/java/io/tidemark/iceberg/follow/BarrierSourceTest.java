@@ -28,6 +28,7 @@ class BarrierSourceTest {
                 new Listed(99, 98L, 1, 100, BARRIER, "/missing.avro", null),
                 new Listed(20, 99L, 2, 200, COMMIT, "/b.avro"));
         IcebergHead head = new IcebergHead(
+                "lake",
                 TableMetadataParser.fromJson(
                         MetadataJson.of(new UUID(1, 1).toString(), "/t", view, Map.of(), 200, snapshots)),
                 "/t");
