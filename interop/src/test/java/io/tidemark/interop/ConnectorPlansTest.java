@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -41,6 +42,10 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -199,6 +204,40 @@ class ConnectorPlansTest {
                         Filter.in(ID, List.of(i)), Filter.in(POSTCODE, List.of("p " + (i - i % 200))))))
                 .toList());
         assertThat(positions(request(pairs))).containsExactlyInAnyOrder(at(0, 0), at(2, 0));
+    }
+
+    @Test
+    void aNewNameMappingCountsAtOnce() throws Exception {
+        table = lake.createTable(TableIdentifier.of("db", name), SCHEMA);
+        Function<String, String> mapTo = stored -> {
+            String mapping = "[{\"field-id\": 1, \"names\": [\"" + stored + "\"]}]";
+            table.updateProperties().set("schema.name-mapping.default", mapping).commit();
+            return mapping;
+        };
+        String first = mapTo.apply("a");
+        Path withNoIds = folder.resolve("lake/no-ids.parquet");
+        var stored = MessageTypeParser.parseMessageType("message m { optional int32 a; optional int32 b; }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(withNoIds))
+                .withType(stored)
+                .build()) {
+            writer.write(new SimpleGroup(stored).append("a", 1).append("b", 2));
+            writer.write(new SimpleGroup(stored).append("a", 2).append("b", 1));
+        }
+        files = List.of(DataFiles.builder(table.spec())
+                .withPath(withNoIds.toString())
+                .withFileSizeInBytes(Files.size(withNoIds))
+                .withRecordCount(2)
+                .build());
+        table.newAppend().appendFile(files.getFirst()).commit();
+        cluster.command("follow", name, "lake.db." + name);
+        cluster.command("index", "create", name, "id");
+        PlanRequest one = request(Filter.in(ID, List.of(1)));
+        assertThat(positions(one.withNameMapping(first))).containsExactly(at(0, 0));
+
+        assertThat(positions(one.withNameMapping(mapTo.apply("b")))).containsExactly(at(0, 1));
+        assertThat(reason(one.withNameMapping(first))).isEqualTo("snapshot_unknown");
+        assertThat(mapTo.apply("a")).isEqualTo(first);
+        assertThat(positions(one)).containsExactly(at(0, 0));
     }
 
     @Test

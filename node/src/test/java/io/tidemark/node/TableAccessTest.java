@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.node.http.Route;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,6 +101,21 @@ class TableAccessTest {
         }
         assertThat(send("POST", "/iceberg/exports", "{'table': 'secret', 'at': 3}"))
                 .startsWith("404");
+    }
+
+    @Test
+    void aReadIsLoggedWithItsCallerAndNoValue() {
+        PrintStream before = System.err;
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try {
+            root.table("secret").lookup("i", "{'equals': 987654321}").ok();
+        } finally {
+            System.setErr(before);
+        }
+        assertThat(log.toString(StandardCharsets.UTF_8))
+                .contains("cluster at 127.0.0.1 reads table secret")
+                .doesNotContain("987654321");
     }
 
     @Test

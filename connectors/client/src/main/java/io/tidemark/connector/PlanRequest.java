@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param manifestList that of an Iceberg snapshot
  * @param maxRows how many matches are still of use, or null for as many as cost less to fetch than a scan
  * @param catchUp how long to wait for a snapshot that is not indexed yet
+ * @param nameMapping see {@link #withNameMapping}
  */
 public record PlanRequest(
         Source source,
@@ -19,17 +20,27 @@ public record PlanRequest(
         @Nullable String manifestList,
         Filter filter,
         @Nullable Long maxRows,
-        Duration catchUp) {
+        Duration catchUp,
+        @Nullable String nameMapping) {
     public static PlanRequest of(Source source, long snapshotId, @Nullable String manifestList, Filter filter) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, null, Duration.ofSeconds(1));
+        return new PlanRequest(source, snapshotId, manifestList, filter, null, Duration.ofSeconds(1), null);
     }
 
     public PlanRequest withMaxRows(long rows) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp);
+        return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp, nameMapping);
     }
 
     public PlanRequest withWait(Duration longest) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest);
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest, nameMapping);
+    }
+
+    /**
+     * Spares the server a look at the catalog.
+     *
+     * @param property the Iceberg table's {@code schema.name-mapping.default}, or empty text if it has none
+     */
+    public PlanRequest withNameMapping(String property) {
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, catchUp, property);
     }
 
     Map<String, @Nullable Object> json(Map<String, Object> wanted) {
@@ -37,6 +48,7 @@ public record PlanRequest(
         json.put("source", source);
         json.put("snapshot_id", snapshotId);
         json.put("manifest_list", manifestList);
+        json.put("name_mapping", nameMapping);
         json.put("filter", filter.json);
         json.put("max_rows", maxRows);
         json.put("wait_ms", catchUp.toMillis());

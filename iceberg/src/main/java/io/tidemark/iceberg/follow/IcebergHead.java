@@ -32,7 +32,7 @@ import org.apache.iceberg.types.Types.NestedField;
 record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns, String place, String rules)
         implements SourceHead {
     static final String PLACE = "tidemark-place";
-    private static final String RULES = "tidemark-rules";
+    static final String RULES = "tidemark-rules";
 
     IcebergHead(String catalog, TableMetadata metadata, String place) {
         this(catalog, metadata, SourceColumns.of(metadata.schema()), place, SourceLayout.rules(metadata));

@@ -54,7 +54,11 @@ record SourceLayout(
         List<Integer> forgotten = partitionSources(metadata)
                 .filter(id -> schemasOf(metadata).allMatch(schema -> schema.findField(id) == null))
                 .toList();
-        String rules = forgotten + metadata.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, "");
+        return rules(forgotten, metadata.properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, ""));
+    }
+
+    static String rules(List<Integer> forgotten, String nameMapping) {
+        String rules = forgotten + nameMapping;
         return UUID.nameUUIDFromBytes(rules.getBytes(StandardCharsets.UTF_8)).toString();
     }
 

@@ -58,7 +58,15 @@ public record EnginePlans(
     /** Several tables may follow one source or its copies. The first that can help does. */
     public void plan(Exchange exchange) throws IOException {
         Fields request = exchange.fields(
-                "source", "snapshot_id", "manifest_list", "filter", "columns", "estimate", "max_rows", "wait_ms");
+                "source",
+                "snapshot_id",
+                "manifest_list",
+                "name_mapping",
+                "filter",
+                "columns",
+                "estimate",
+                "max_rows",
+                "wait_ms");
         SourceId source = SourceId.in(request);
         long id = request.integer("snapshot_id", Long.MIN_VALUE)
                 .orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'snapshot_id'"));

@@ -24,14 +24,31 @@ record QueriedSnapshot(
     record Found(TableState table, long at) {}
 
     Found in(TableState first) {
-        // A Delta log that is put back to a backup uses its versions again, and only a look at it can tell.
-        TableState table =
-                first.following() != null && (source.delta() || instantIn(first).isEmpty()) ? caughtUp(first) : first;
+
+        TableState table = first.following() != null
+                        && (!isBoundAsQueried(first) || instantIn(first).isEmpty())
+                ? caughtUp(first)
+                : first;
         long at = instantIn(table).orElseThrow(() -> unknown("has expired, is on a branch, or is another copy's"));
         if (table.following() instanceof Following following && !isSameCopy(following)) {
             throw unknown("is of another copy of the table");
         }
+        if (table.following() != null && request.value("name_mapping").isPresent() && !isBoundAsQueried(table)) {
+            throw unknown("is indexed under another name mapping");
+        }
         return new Found(table, at);
+    }
+
+    /**
+     * A new name mapping changes values with no new snapshot, and a Delta log that is put back to a backup uses its versions
+     * again. Unless the request rules that out, only a look at the source can.
+     */
+    private boolean isBoundAsQueried(TableState table) {
+        return !source.delta()
+                && Objects.requireNonNull(table.following()).position() instanceof SourceSnapshot latest
+                && request.optionalText("name_mapping")
+                        .filter(mapping -> SourcePaths.isBoundBy(latest, mapping))
+                        .isPresent();
     }
 
     private boolean isSameCopy(Following following) {

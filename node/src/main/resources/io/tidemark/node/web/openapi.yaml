@@ -124,6 +124,7 @@ paths:
                 source: {$ref: "#/components/schemas/SourceId"}
                 snapshot_id: {type: integer, format: int64}
                 manifest_list: {type: [string, "null"], description: That of an Iceberg snapshot}
+                name_mapping: {type: [string, "null"], description: "Iceberg's property, or empty text for none. It spares a look at the catalog."}
                 filter: {$ref: "#/components/schemas/PlanFilter"}
                 columns:
                   type: array
