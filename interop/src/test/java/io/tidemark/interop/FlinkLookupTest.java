@@ -281,7 +281,7 @@ class FlinkLookupTest {
                 .distinct()
                 .toList();
         List<Field> constants = Stream.of(pick(KEYS))
-                .filter(field -> field.literal != null && !keys.contains(field))
+                .filter(field -> field.literal != null && !keys.contains(field) && random.nextBoolean())
                 .toList();
         return new Query(
                 random.nextInt(4) > 0,
