@@ -2,18 +2,19 @@
 
 import fastparquet
 import pandas as pd
-from cluster import CONTROL, run
+from rig import CONTROL, Refused, run
 
 
-def case(cluster):
-    site = "example.org" if CONTROL else "example.org/"
-    folder = cluster.lake / "visits"
-    fastparquet.write(str(folder), pd.DataFrame({"id": [1], "site": [site]}), file_scheme="hive", partition_on=["site"])
-    done = cluster.attempt("import", "t", folder)
-    if done.returncode:
-        return not CONTROL and "site" in done.stderr, "the value, or a refusal that names it", done.stderr.strip()
-    got = [row["site"] for row in cluster.rows("t")]
-    return got == [site], [site], got
+def case(site):
+    value = "example.org" if CONTROL else "example.org/"
+    node, folder = site.node(), site.lake / "visits"
+    fastparquet.write(str(folder), pd.DataFrame({"id": [1], "site": [value]}), file_scheme="hive", partition_on=["site"])
+    try:
+        node.cli("import", "t", folder)
+    except Refused as error:
+        return not CONTROL and "site" in str(error), f"expected the value or a refusal that names it, got {error}"
+    got = [row["site"] for row in node.rows("t")]
+    return got == [value], f"expected {value}, got {got}"
 
 
 run(case)

@@ -1,19 +1,16 @@
 """One scan as Parquet of 3,500 columns runs a server of 320 MiB out of memory. --control asks for CSV."""
 
 import pyarrow as pa
-import requests
-from cluster import CONTROL, PARQUET, Cluster, run
+from rig import CONTROL, PARQUET, run
 
 
-def case(cluster: Cluster) -> tuple[bool, str, str]:
-    cluster.up(server_heap_mib=320)
+def case(site):
+    server = site.node(role="server", heap_mib=320)
+    site.node(role="worker")
     zeros = pa.array([0] * 5000)
-    cluster.cli("import", "t", cluster.put("a.parquet", {f"c{i}": zeros for i in range(3500)}))
-    try:
-        got = cluster.request("GET", "/v1/tables/t/rows", headers={"Accept": "text/csv" if CONTROL else PARQUET}).status_code
-    except requests.RequestException as error:
-        got = type(error).__name__
-    return got in (200, 413), "200 or 413", str(got)
+    server.cli("import", "t", site.put("a.parquet", {f"c{i}": zeros for i in range(3500)}))
+    got = server.status("GET", "/v1/tables/t/rows", headers={"Accept": "text/csv" if CONTROL else PARQUET})
+    return got in (200, 413), f"expected 200 or 413, got {got}"
 
 
-run(case, start=False)
+run(case)

@@ -3,12 +3,12 @@ fail until a purge, even once that row is deleted. --control has no such time.""
 
 import numpy as np
 import pyarrow as pa
-from cluster import CONTROL, run
+from rig import CONTROL, attempt, run
 
 ROWS = 400_000
 
 
-def file(cluster, name, first, nanoseconds):
+def file(site, name, first, nanoseconds):
     times = np.full(ROWS, 1_700_000_000_000_000_000)
     times[7] += nanoseconds
     columns = {
@@ -16,18 +16,17 @@ def file(cluster, name, first, nanoseconds):
         "time": pa.array(times, pa.timestamp("ns", "UTC")),
         "noise": np.random.default_rng(1).random(ROWS),
     }
-    return cluster.put(name, columns, use_deprecated_int96_timestamps=True)
+    return site.put(name, columns, use_deprecated_int96_timestamps=True)
 
 
-def case(cluster):
-    cluster.cli("import", "t", file(cluster, "a.parquet", 0, 0), "--key", "id")
-    cluster.cli("index", "create", "t", "time")
-    later = file(cluster, "b.parquet", ROWS, 0 if CONTROL else 1)
-    cluster.call("POST", "/v1/tables/t/commits", {"request_id": "later", "files": [later.as_uri()]})
-    cluster.cli("delete", "t", "--key", ROWS + 7)
-    reply = cluster.request("POST", "/v1/tables/t/indexes/time/lookup", {"equals": "2020-01-01T00:00:00Z"})
-    got = len(reply.json()["rows"]) if reply.ok else reply.text
-    return got == 0, "no rows", got
+def case(site):
+    node = site.node()
+    node.cli("import", "t", file(site, "a.parquet", 0, 0), "--key", "id")
+    node.cli("index", "create", "t", "time")
+    node.commit("t", files=[file(site, "b.parquet", ROWS, 0 if CONTROL else 1).as_uri()])
+    node.cli("delete", "t", "--key", ROWS + 7)
+    got = attempt(lambda: node.lookup("t", "time", equals="2020-01-01T00:00:00Z"))
+    return got == [], f"expected no rows, got {got}"
 
 
 run(case)

@@ -2,20 +2,21 @@
 
 import math
 
-from rig import CONTROL, Refused, Rig, main
+from rig import CONTROL, Refused, run
+from rig.engines import Spark
 
 
-def case():
-    with Rig() as rig:
-        rig.create("t", {"id": "long", "d": "double"})
-        others = [rig.put(f"{n}.parquet", {"id": [0], "d": [0.5]}) for n in range(256)]
-        files = [rig.put("a.parquet", {"id": [1, 2, 3], "d": [1.0, 2.0, math.nan]}), *others]
-        rig.commit("t", files=[file.as_uri() for file in files])
-        try:
-            got = rig.sql(f"SELECT id FROM {'tm' if CONTROL else 'streams'}.default.t WHERE d > 5.0D")
-        except Refused:
-            return not CONTROL, "got an error"
-        return got == [["3"]], f"expected id 3 or an error, got {got}"
+def case(site):
+    node = site.node()
+    node.create("t", {"id": "long", "d": "double"})
+    others = [site.put(f"{n}.parquet", {"id": [0], "d": [0.5]}) for n in range(256)]
+    files = [site.put("a.parquet", {"id": [1, 2, 3], "d": [1.0, 2.0, math.nan]}), *others]
+    node.commit("t", files=[file.as_uri() for file in files])
+    try:
+        got = Spark(node).sql(f"SELECT id FROM {'tm' if CONTROL else 'streams'}.default.t WHERE d > 5.0D")
+    except Refused:
+        return not CONTROL, "got an error"
+    return got == [["3"]], f"expected id 3 or an error, got {got}"
 
 
-main(case)
+run(case)

@@ -2,21 +2,21 @@
 
 import polars as pl
 import pyarrow as pa
-
-from rig import CONTROL, Rig, main
-
-
-def case():
-    with Rig() as rig:
-        schema = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
-        rig.put("parcels/hour=7/a.parquet", pa.table({"id": [2]}, schema))
-        rig.cli("import", "parcels", rig.lake / "parcels")
-        scan = pl.scan_iceberg(rig.catalog().load_table("default.parcels"))
-        try:
-            got = (scan if CONTROL else scan.filter(pl.col("hour") == 7)).collect().rows()
-        except Exception as error:
-            got = repr(error)
-        return got == [(2, 7)], f"expected [(2, 7)], got {got}"
+from rig import CONTROL, run
+from rig.engines import pyiceberg_table
 
 
-main(case)
+def case(site):
+    node = site.node()
+    schema = pa.schema([pa.field("id", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    site.put("parcels/hour=7/a.parquet", pa.table({"id": [2]}, schema))
+    node.cli("import", "parcels", site.lake / "parcels")
+    scan = pl.scan_iceberg(pyiceberg_table(node, "parcels"))
+    try:
+        got = (scan if CONTROL else scan.filter(pl.col("hour") == 7)).collect().rows()
+    except Exception as error:
+        got = repr(error)
+    return got == [(2, 7)], f"expected [(2, 7)], got {got}"
+
+
+run(case)

@@ -2,20 +2,21 @@
 
 import re
 
-from rig import CONTROL, Rig, main
+from rig import CONTROL, Refused, run
+from rig.engines import flink
 
 
-def case():
-    with Rig() as rig:
-        rig.create("t", {"id": "long", "x": "double"})
-        rig.write("t", {"id": [1, 2], "x": [-1.0, 1.0]})
-        job = rig.flink([f"SELECT id FROM tm.`default`.t WHERE x < {'5e-1' if CONTROL else '0.5'}"], "execution.runtime-mode=batch")
-        said = job.stdout.read()
-        if job.wait():
-            assert "java.math.BigDecimal" in said, said[-2000:]
-            return False, "expected id 1, got an error about a BigDecimal"
-        got = re.findall(r"\+I\[(\d+)\]", said)
-        return got == ["1"], f"expected id 1, got {got}"
+def case(site):
+    node = site.node()
+    node.create("t", {"id": "long", "x": "double"})
+    node.write("t", {"id": [1, 2], "x": [-1.0, 1.0]})
+    try:
+        said = flink(node, f"SELECT id FROM tm.`default`.t WHERE x < {'5e-1' if CONTROL else '0.5'}")
+    except Refused as error:
+        assert "java.math.BigDecimal" in str(error)
+        return False, "expected id 1, got an error about a BigDecimal"
+    got = re.findall(r"\+I\[(\d+)\]", said)
+    return got == ["1"], f"expected id 1, got {got}"
 
 
-main(case)
+run(case)

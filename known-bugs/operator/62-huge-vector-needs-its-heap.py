@@ -4,26 +4,25 @@
 """
 
 import numpy as np
-import pyarrow as pa
-from opskit import CONTROL, attempt, run
+from rig import CONTROL, attempt, run
 
 ROWS = 32_000_000
 
 
 def case(site):
-    node = site.node("node", heap=2048).start()
-    node.create("t", key="id", id="long")
+    node = site.node(heap_mib=2048)
+    node.create("t", {"id": "long"}, key=["id"])
     ids = np.zeros(ROWS, np.int64)
     ids[0] = 1
-    node.commit("t", files=[site.put("a.parquet", pa.table({"id": ids})).as_uri()], **{"import": True})
+    node.import_file("t", site.put("a.parquet", {"id": ids}))
     node.index("t", "id", "id")
-    node.write("t", [{"id": 1 if CONTROL else 0}], "deletes")
-    deleted = node.get("t")["instant"]
-    node.post("t", "compact", timeout=500)
+    node.write("t", {"id": [1 if CONTROL else 0]}, "deletes")
+    deleted = node.call("GET", "/v1/tables/t")["instant"]
+    node.call("POST", "/v1/tables/t/compact", {}, timeout=500)
     node.stop()
-    small = site.node("small", role="server", heap=64).start()
+    small = site.node(role="server", heap_mib=64)
     got = attempt(lambda: len(small.rows("t", at=deleted, limit=5000)))
-    return got == (5000 if CONTROL else 1), f"Expected the live rows; got {got}, and in the log {small.log.read_text()[-100:]!r}"
+    return got == (5000 if CONTROL else 1), f"expected the live rows, got {got}, and in the log {small.log.read_text()[-100:]!r}"
 
 
 run(case)
