@@ -35,5 +35,5 @@ run_engine() {
   java=$(java17)
   [[ ${4:-} != --install ]] || exit 0
   exec "$java" -Xmx"$2" "${opens[@]}" -Dlog4j2.configurationFile="$root/interop/spark/log4j2.properties" \
-    -cp "$(<"$classpath")" "$folder/$3" "${@:4}"
+    -cp "${ENGINE_CLASSPATH:-$(<"$classpath")}" "$folder/$3" "${@:4}"
 }

@@ -9,40 +9,74 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.ScanTaskGroup;
+import org.apache.hadoop.fs.LocalFileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerStageCompleted;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.streaming.Trigger;
+import org.apache.spark.sql.types.DataTypes;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis", "planning_millis"}} or {@code {"error"}}.
  *
- * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet.
+ * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet,
+ * and {@code ROWS READ} with how many rows all scans have given.
  *
  * <p>The catalog {@code tidemark} has no settings but its address. {@code manifests} is the same server with planning
  * left to Spark, and {@code lake} is a catalog of plain Iceberg tables in the folder {@code $LAKE}.
  * After {@code USE spark_catalog}, a Delta table is {@code delta.`PATH`}.
+ *
+ * <p>Each of Iceberg's, Delta's and Tidemark's extensions is on if it is on the class path. Tests have two functions:
+ * {@code ticket()} counts its calls though Spark takes it for deterministic, and {@code meanwhile(sql)} runs a statement and gives 0.
  */
 public final class SqlShell {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String CATALOG = "org.apache.iceberg.spark.SparkCatalog";
+    private static final String DELTA_CATALOG = "org.apache.spark.sql.delta.catalog.DeltaCatalog";
+    private static final List<String> EXTENSIONS = List.of(
+            "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+            "io.delta.sql.DeltaSparkSessionExtension",
+            "io.tidemark.spark.TidemarkExtensions");
+    private static final AtomicLong TICKETS = new AtomicLong();
+    private static final AtomicLong ROWS_READ = new AtomicLong();
+
+    /** Without its native library, Hadoop starts a process to set the permissions of each file that it writes. */
+    public static final class LocalFiles extends LocalFileSystem {
+        public LocalFiles() {
+            super(new RawLocalFileSystem() {
+                @Override
+                public void setPermission(Path path, FsPermission permission) {}
+            });
+        }
+    }
 
     public static void main(String[] arguments) throws Exception {
         // Delta prints notes of its own.
         PrintStream replies = System.out;
         System.setOut(System.err);
-        SparkSession spark = start(arguments[0] + "/iceberg", arguments.length > 1 ? arguments[1] : "2");
+        // Tasks must find the classes of this file, which has a class loader of its own.
+        Thread.currentThread().setContextClassLoader(SqlShell.class.getClassLoader());
+        SparkSession spark = start(arguments[0], arguments.length > 1 ? arguments[1] : "2");
         BufferedReader statements = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String sql = statements.readLine(); sql != null; sql = statements.readLine()) {
             try {
-                replies.println(sql.startsWith("STREAM ") ? stream(spark, sql.split(" ")) : run(spark, sql));
+                replies.println(sql.startsWith("STREAM ")
+                        ? stream(spark, sql.split(" "))
+                        : sql.equals("ROWS READ") ? rowsRead(spark) : run(spark, sql));
             } catch (Exception e) {
                 replies.println(JSON.createObjectNode().put("error", causes(e)));
             }
@@ -52,16 +86,19 @@ public final class SqlShell {
         System.exit(0);
     }
 
-    private static SparkSession start(String uri, String cores) throws Exception {
+    private static SparkSession start(String servers, String cores) throws Exception {
+        String uri = servers.split(",")[0] + "/iceberg";
         String lake = System.getenv("LAKE");
-        return SparkSession.builder()
+        SparkSession spark = SparkSession.builder()
                 .master("local[" + cores + "]")
                 .config("spark.ui.enabled", false)
                 .config("spark.sql.shuffle.partitions", cores)
                 .config("spark.sql.adaptive.enabled", false)
                 .config("spark.sql.session.timeZone", "UTC")
-                .config("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions,io.delta.sql.DeltaSparkSessionExtension")
-                .config("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog")
+                .config("spark.sql.extensions", String.join(",", EXTENSIONS.stream().filter(SqlShell::isInstalled).toList()))
+                .config("spark.tidemark.uri", servers)
+                .config("spark.sql.catalog.spark_catalog", isInstalled(DELTA_CATALOG) ? DELTA_CATALOG : "builtin")
+                .config("spark.hadoop.fs.file.impl", LocalFiles.class.getName())
                 .config("spark.databricks.delta.snapshotPartitions", 1)
                 .config("spark.sql.defaultCatalog", "tidemark")
                 .config("spark.sql.catalog.tidemark", CATALOG)
@@ -75,6 +112,25 @@ public final class SqlShell {
                 .config("spark.sql.catalog.lake.type", "hadoop")
                 .config("spark.sql.catalog.lake.warehouse", lake != null ? lake : Files.createTempDirectory("lake").toString())
                 .getOrCreate();
+        spark.udf().register("ticket", () -> TICKETS.incrementAndGet(), DataTypes.LongType);
+        spark.udf().register("meanwhile", (String sql) -> meanwhile(sql), DataTypes.IntegerType);
+        spark.sparkContext().addSparkListener(new SparkListener() {
+            @Override
+            public void onStageCompleted(SparkListenerStageCompleted stage) {
+                ROWS_READ.addAndGet(stage.stageInfo().taskMetrics().inputMetrics().recordsRead());
+            }
+        });
+        return spark;
+    }
+
+    private static boolean isInstalled(String className) {
+        return ClassLoader.getSystemResource(className.replace('.', '/') + ".class") != null;
+    }
+
+    /** A task's own thread may not use the session. */
+    private static int meanwhile(String sql) {
+        CompletableFuture.runAsync(() -> SparkSession.getDefaultSession().get().sql(sql), work -> new Thread(null, work, "meanwhile", 0, false).start()).join();
+        return 0;
     }
 
     private static ObjectNode run(SparkSession spark, String sql) {
@@ -88,6 +144,11 @@ public final class SqlShell {
                 .put("millis", (end - start) / 1e6)
                 .put("planning_millis", (planned - start) / 1e6)
                 .put("planned_files", plannedFiles(result));
+    }
+
+    private static ObjectNode rowsRead(SparkSession spark) throws Exception {
+        spark.sparkContext().listenerBus().waitUntilEmpty();
+        return reply(List.of(RowFactory.create(ROWS_READ.get())));
     }
 
     private static ObjectNode stream(SparkSession spark, String[] words) throws Exception {
@@ -119,25 +180,31 @@ public final class SqlShell {
     private static Stream<BatchScanExec> scansOf(Dataset<Row> result) {
         return CollectionConverters.asJava(result.queryExecution().executedPlan().collectLeaves()).stream()
                 .filter(BatchScanExec.class::isInstance)
-                .map(BatchScanExec.class::cast);
+                .map(BatchScanExec.class::cast)
+                .filter(scan -> scan.scan().getClass().getName().startsWith("org.apache.iceberg."));
     }
 
     private static long plannedFiles(Dataset<Row> result) {
         return scansOf(result)
                 .flatMap(scan -> CollectionConverters.asJava(scan.inputPartitions()).stream())
-                .flatMap(partition -> tasksOf(partition).stream())
-                .filter(FileScanTask.class::isInstance)
-                .map(task -> ((FileScanTask) task).file().location())
+                .flatMap(partition -> ((Collection<?>) call(partition, "taskGroup", "tasks")).stream())
+                .map(task -> call(task, "file", "location"))
+                .filter(Objects::nonNull)
                 .distinct()
                 .count();
     }
 
-    /** The class of Iceberg's partitions is not public. */
-    private static Collection<?> tasksOf(Object partition) {
+    /** Calls each method on the result of the last, or gives null if one is missing. Iceberg's classes are not all public, and may be absent. */
+    private static Object call(Object target, String... methods) {
         try {
-            Method taskGroup = partition.getClass().getMethod("taskGroup");
-            taskGroup.setAccessible(true);
-            return ((ScanTaskGroup<?>) taskGroup.invoke(partition)).tasks();
+            for (String name : methods) {
+                Method method = target.getClass().getMethod(name);
+                method.setAccessible(true);
+                target = method.invoke(target);
+            }
+            return target;
+        } catch (NoSuchMethodException e) {
+            return null;
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

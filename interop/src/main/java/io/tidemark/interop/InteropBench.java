@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             FlinkBench.class,
             FollowBench.class,
             SparkBench.class,
+            SparkExtensionBench.class,
             SqlBench.class,
             TrinoBench.class
         })

@@ -1,0 +1,179 @@
+package io.tidemark.spark;
+
+import io.tidemark.connector.Field;
+import io.tidemark.connector.Filter;
+import io.tidemark.connector.PlanRequest;
+import io.tidemark.connector.Source;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.FileSourceMetadataAttribute;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.delta.DeltaColumnMapping;
+import org.apache.spark.sql.delta.DeltaTableUtils;
+import org.apache.spark.sql.delta.NoMapping$;
+import org.apache.spark.sql.delta.OptimisticTransaction;
+import org.apache.spark.sql.delta.actions.AddFile;
+import org.apache.spark.sql.delta.files.TahoeBatchFileIndex;
+import org.apache.spark.sql.delta.files.TahoeFileIndex;
+import org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampType;
+import org.apache.spark.unsafe.types.UTF8String;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+
+/** A query's scan of a Delta table, or one that MERGE, UPDATE or DELETE makes of the files that its transaction has noted as read. */
+record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements SourceScan<AddFile> {
+    private TahoeFileIndex index() {
+        return (TahoeFileIndex) relation.location();
+    }
+
+    @Override
+    public String name() {
+        return leaf.catalogTable().isDefined()
+                ? leaf.catalogTable().get().qualifiedName()
+                : "delta.`" + relation.location().rootPaths().mkString(",") + "`";
+    }
+
+    @Override
+    public Source source() {
+        if (leaf.isStreaming() || !(relation.location() instanceof PreparedDeltaFileIndex || isOfTransaction())) {
+            throw new NoIndex("this scan does not read the rows of one version");
+        }
+        return Source.delta(index().metadata().id(), index().path().toString());
+    }
+
+    /** Subclasses, and lists outside a transaction, may have files of other versions. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isOfTransaction() {
+        Option<OptimisticTransaction> active = OptimisticTransaction.getActive();
+        return relation.location().getClass() == TahoeBatchFileIndex.class
+                && active.isDefined()
+                && active.get().snapshot() == ((TahoeBatchFileIndex) relation.location()).snapshot();
+    }
+
+    @Override
+    public PlanRequest request(Filter filter) {
+        return PlanRequest.of(source(), index().version(), null, filter);
+    }
+
+    private static Optional<StructField> fieldOf(StructType schema, Attribute attribute) {
+        return Arrays.stream(schema.fields())
+                .filter(field -> field.name().equals(attribute.name()))
+                .findAny();
+    }
+
+    /** A partition's timestamp may have no zone, and Spark then reads it in the session's. */
+    @Override
+    public Optional<Column> column(Attribute attribute) {
+        if (attribute.dataType() instanceof TimestampType
+                && fieldOf(index().partitionSchema(), attribute).isPresent()) {
+            return Optional.empty();
+        }
+        return fieldOf(index().metadata().schema(), attribute)
+                .map(field -> columnOf(List.of(), storedName(field), field.dataType(), attribute.dataType()));
+    }
+
+    private String storedName(StructField field) {
+        return index().metadata().columnMappingMode() instanceof NoMapping$
+                ? field.name()
+                : DeltaColumnMapping.getPhysicalName(field);
+    }
+
+    /** @param seen is {@code whole} less the fields that the query does not read */
+    private Column columnOf(List<String> parents, String name, DataType whole, DataType seen) {
+        List<String> path = Stream.concat(parents.stream(), Stream.of(name)).toList();
+        List<Column> children = new ArrayList<>();
+        if (seen instanceof StructType struct) {
+            for (StructField read : struct.fields()) {
+                StructField field = ((StructType) whole).apply(read.name());
+                children.add(columnOf(path, storedName(field), field.dataType(), read.dataType()));
+            }
+        } else if (seen instanceof ArrayType list) {
+            children.add(columnOf(path, "element", ((ArrayType) whole).elementType(), list.elementType()));
+        } else if (seen instanceof MapType map) {
+            children.add(columnOf(path, "key", ((MapType) whole).keyType(), map.keyType()));
+            children.add(columnOf(path, "value", ((MapType) whole).valueType(), map.valueType()));
+        }
+        return Column.of(Field.delta(path.toArray(String[]::new)), seen, children);
+    }
+
+    @Override
+    public Optional<Derived<AddFile>> derived(Attribute attribute) {
+        StructType partition = index().partitionSchema();
+        if (fieldOf(partition, attribute).isPresent()) {
+            int at = partition.fieldIndex(attribute.name());
+            return Optional.of(Derived.constant(file ->
+                    index().getPartitionValuesRow(file.partitionValues()).get(at, attribute.dataType())));
+        }
+        return FileSourceMetadataAttribute.isValid(attribute.metadata())
+                        && attribute.dataType() instanceof StructType struct
+                ? metadata(struct)
+                : Optional.empty();
+    }
+
+    private Optional<Derived<AddFile>> metadata(StructType struct) {
+        List<Derived<AddFile>> fields = Arrays.stream(struct.fieldNames())
+                .flatMap(name -> metadata(name).stream())
+                .toList();
+        if (fields.size() < struct.size()) {
+            return Optional.empty();
+        }
+        return Optional.of((file, positions) -> {
+            List<List<@Nullable Object>> columns =
+                    fields.stream().map(field -> field.at(file, positions)).toList();
+            return IntStream.range(0, positions.size())
+                    .<@Nullable Object>mapToObj(row -> new GenericInternalRow(
+                            columns.stream().map(column -> column.get(row)).toArray()))
+                    .toList();
+        });
+    }
+
+    private Optional<Derived<AddFile>> metadata(String field) {
+        return switch (field) {
+            case "row_index" -> Optional.of(Derived.position());
+            case "file_path" ->
+                Optional.of(Derived.constant(file ->
+                        UTF8String.fromString(new Path(location(file)).toUri().toString())));
+            default -> Optional.empty();
+        };
+    }
+
+    @Override
+    public List<AddFile> files() {
+        return Scala.list(
+                index() instanceof PreparedDeltaFileIndex prepared
+                        ? prepared.preparedScan().files()
+                        : ((TahoeBatchFileIndex) index()).addFiles());
+    }
+
+    @Override
+    public String location(AddFile file) {
+        return index().absolutePath(file.path()).toString();
+    }
+
+    @Override
+    public String inputName(AddFile file) {
+        return index().absolutePath(file.path()).toUri().toString();
+    }
+
+    @Override
+    public LogicalPlan of(List<AddFile> files) {
+        TahoeFileIndex fewer = new TahoeBatchFileIndex(
+                index().spark(), "batch", Scala.seq(files), index().deltaLog(), index().path(), index(), false);
+        return DeltaTableUtils.replaceFileIndex(leaf, fewer);
+    }
+}

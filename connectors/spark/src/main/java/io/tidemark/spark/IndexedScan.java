@@ -1,0 +1,163 @@
+package io.tidemark.spark;
+
+import io.tidemark.connector.Filter;
+import io.tidemark.connector.Indexes;
+import io.tidemark.connector.Plan;
+import io.tidemark.connector.PlanClient;
+import io.tidemark.connector.PlanRequest;
+import io.tidemark.connector.PlannedFile;
+import io.tidemark.connector.Term;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.spark.SparkThrowable;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.DynamicPruningSubquery;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks Tidemark about one scan, and makes what replaces it. Whatever goes wrong, the scan stays as it was. */
+final class IndexedScan<F> {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexedScan.class);
+
+    private final SourceScan<F> scan;
+    private final List<Attribute> output;
+
+    private IndexedScan(SourceScan<F> scan) {
+        this.scan = scan;
+        output = List.copyOf(Scala.list(scan.leaf().output()));
+    }
+
+    static LogicalPlan of(LogicalPlan leaf, List<Demand> demands) {
+        return SourceScan.of(leaf)
+                .map(scan -> new IndexedScan<>(scan).narrowOrExplain(demands))
+                .orElse(leaf);
+    }
+
+    private LogicalPlan narrowOrExplain(List<Demand> demands) {
+        try {
+            return narrow(demands);
+        } catch (NoIndex e) {
+            return unchanged(String.valueOf(e.getMessage()));
+        } catch (Exception | LinkageError e) {
+            if (e instanceof InterruptedException
+                    || (e instanceof SparkThrowable job && "SPARK_JOB_CANCELLED".equals(job.getCondition()))) {
+                throw e;
+            }
+            LOG.warn("Cannot use an index of {}", scan.name(), e);
+            return unchanged(e.toString().lines().findFirst().orElseThrow());
+        }
+    }
+
+    private LogicalPlan unchanged(String reason) {
+        return Explanation.note(scan.leaf(), List.of(scan.name() + ": no index: " + reason));
+    }
+
+    private LogicalPlan narrow(List<Demand> demands) {
+        PlanClient client = Settings.of(scan.leaf().conf()).client();
+        Indexes indexes = client.indexes(scan.source());
+        if (indexes.list().isEmpty()) {
+            throw new NoIndex(String.valueOf(indexes.reason()));
+        }
+        Optional<Filter> filter = new Conditions(scan, indexes).of(demands);
+        if (filter.isEmpty()) {
+            // An earlier attempt's reason says more.
+            return Explanation.linesOf(scan.leaf()).isEmpty()
+                    ? unchanged("no condition or join fits an index")
+                    : scan.leaf();
+        }
+        PlanRequest request = scan.request(filter.get());
+        List<Attribute> stored = output.stream()
+                .filter(attribute -> scan.derived(attribute).isEmpty())
+                .toList();
+        List<Column> columns = stored.stream()
+                .flatMap(attribute -> scan.column(attribute).stream())
+                .filter(Column::canBeServed)
+                .toList();
+        Plan plan = columns.size() == stored.size()
+                ? client.rows(
+                        request,
+                        columns.stream()
+                                .map(column -> new Term(column.field(), column.type()))
+                                .toList())
+                : client.positions(request);
+        if (plan instanceof Plan.Rows rows) {
+            return ofRows(rows.indexes(), ReplyRows.read(rows.parquet(), columns));
+        }
+        if (plan instanceof Plan.Files files) {
+            return ofFiles(files, demands);
+        }
+        throw new NoIndex(((Plan.NoHelp) plan).message());
+    }
+
+    private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands) {
+        List<F> kept = List.copyOf(FilesByLocation.of(
+                        scan, plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()))
+                .values());
+        if (kept.isEmpty()) {
+            return ofRows(plan.indexes(), List.of());
+        }
+        if (kept.size() == scan.files().size()) {
+            throw new NoIndex("the matching rows cannot be sent, and every file has some");
+        }
+        if (demands.stream().anyMatch(demand -> demand.subject() instanceof DynamicPruningSubquery)) {
+            throw new NoIndex("the matching rows cannot be sent, and Spark will prune partitions");
+        }
+        return noted(
+                scan.of(kept),
+                plan.indexes(),
+                kept.size() + " of " + scan.files().size() + " files");
+    }
+
+    private LogicalPlan ofRows(List<String> indexes, List<ReplyRows.Row> rows) {
+        Map<String, List<ReplyRows.Row>> byFile = rows.stream()
+                .sorted(Comparator.comparingLong(ReplyRows.Row::position))
+                .collect(Collectors.groupingBy(ReplyRows.Row::file));
+        List<Optional<SourceScan.Derived<F>>> derived =
+                output.stream().map(scan::derived).toList();
+        List<HeldRows.OfFile> files = scan.inParallel(
+                List.copyOf(FilesByLocation.of(scan, byFile.keySet()).entrySet()),
+                file -> complete(file.getValue(), Objects.requireNonNull(byFile.get(file.getKey())), derived));
+        int count = files.stream().mapToInt(file -> file.rows().size()).sum();
+        String description = "TidemarkScan(indexes=" + indexes + ", rows=" + count + ")";
+        return noted(
+                HeldRows.relation(scan.name(), description, output, files),
+                indexes,
+                count + (count == 1 ? " row" : " rows"));
+    }
+
+    private HeldRows.OfFile complete(F file, List<ReplyRows.Row> found, List<Optional<SourceScan.Derived<F>>> derived) {
+        List<Long> positions =
+                found.stream().map(ReplyRows.Row::position).distinct().toList();
+        if (positions.size() < found.size()) {
+            throw new NoIndex("the snapshot lists a file twice");
+        }
+        List<Optional<List<@Nullable Object>>> known = derived.stream()
+                .map(column -> column.map(values -> values.at(file, positions)))
+                .toList();
+        List<InternalRow> rows = new ArrayList<>();
+        for (ReplyRows.Row row : found) {
+            Iterator<@Nullable Object> stored = row.values().iterator();
+            @Nullable Object[] values = new Object[known.size()];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = known.get(i).isPresent() ? known.get(i).get().get(rows.size()) : stored.next();
+            }
+            rows.add(new GenericInternalRow(values));
+        }
+        return new HeldRows.OfFile(scan.inputName(file), rows);
+    }
+
+    private LogicalPlan noted(LogicalPlan replacement, List<String> indexes, String gain) {
+        return Explanation.note(
+                replacement, List.of(scan.name() + ": index " + String.join(", ", indexes) + ": " + gain));
+    }
+}

@@ -1,0 +1,240 @@
+package io.tidemark.spark;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
+import org.apache.spark.sql.catalyst.expressions.Explode;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
+import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
+import org.apache.spark.sql.catalyst.expressions.InputFileName;
+import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
+import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
+import org.apache.spark.sql.catalyst.plans.ExistenceJoin;
+import org.apache.spark.sql.catalyst.plans.InnerLike;
+import org.apache.spark.sql.catalyst.plans.JoinType;
+import org.apache.spark.sql.catalyst.plans.LeftAnti$;
+import org.apache.spark.sql.catalyst.plans.LeftOuter$;
+import org.apache.spark.sql.catalyst.plans.LeftSemi$;
+import org.apache.spark.sql.catalyst.plans.RightOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.types.ArrayType;
+import scala.collection.immutable.Seq;
+
+/** Carries what each filter and join demands down to the scans, through the nodes where dropping other rows changes nothing. */
+@SuppressWarnings("ReferenceEquality") // A plan that no index helps comes back as the same object.
+final class Narrowing {
+    /** Spark's and Delta's MERGE number the target's rows, only to notice one that is matched twice. */
+    private static final Set<String> MERGE_ROW_NUMBERS = Set.of("__row_id", "_row_id_");
+
+    private Narrowing() {}
+
+    static LogicalPlan everywhere(LogicalPlan plan) {
+        if (seesHowItIsRead(plan)) {
+            return plan;
+        }
+        LogicalPlan node = Scala.mapChildren(plan, Narrowing::everywhere);
+        if (node.subqueries().nonEmpty()) {
+            node = Scala.rewrite(
+                    node,
+                    part -> part instanceof SubqueryExpression inner
+                            ? inner.withNewPlan(everywhere(inner.plan()))
+                            : part);
+        }
+        if (node instanceof Filter filter) {
+            return byFilter(filter);
+        }
+        if (node instanceof Join join) {
+            return byJoin(join);
+        }
+        return node.children().isEmpty() ? IndexedScan.of(node, List.of()) : node;
+    }
+
+    /** Above a join, the input file is that of whichever side is streamed. */
+    private static boolean seesHowItIsRead(LogicalPlan node) {
+        return !node.deterministic()
+                && Scala.parts(node)
+                        .anyMatch(part -> part instanceof InputFileBlockStart
+                                || part instanceof InputFileBlockLength
+                                || (part instanceof InputFileName
+                                        && Scala.nodes(node).anyMatch(Join.class::isInstance)));
+    }
+
+    private static LogicalPlan byFilter(Filter filter) {
+        LogicalPlan narrowed = below(filter, demandsOf(filter, true).toList());
+        if (narrowed != filter) {
+            return narrowed;
+        }
+        for (Demand demand : demandsOf(filter, false).toList()) {
+            if (demand.subject() instanceof EqualTo equal) {
+                narrowed = equal.left() instanceof ScalarSubquery
+                        ? bySubquery(filter, equal.right(), equal.left())
+                        : bySubquery(filter, equal.left(), equal.right());
+                if (narrowed != filter) {
+                    break;
+                }
+            }
+        }
+        return narrowed;
+    }
+
+    private static LogicalPlan bySubquery(Filter filter, Expression subject, Expression value) {
+        if (!(value instanceof ScalarSubquery subquery) || subquery.isCorrelated()) {
+            return filter;
+        }
+        SmallSide side = new SmallSide(subquery.plan());
+        Demand.Keys keys = new Demand.Keys(side, subquery.plan().output().head(), false);
+        LogicalPlan narrowed = push(filter, List.of(new Demand(subject, keys, true)));
+        return narrowed == filter
+                ? filter
+                : Scala.rewrite(narrowed, part -> part == subquery ? subquery.withNewPlan(side.pinned()) : part);
+    }
+
+    private static Stream<Demand> demandsOf(Filter filter, boolean fresh) {
+        return Scala.conjuncts(filter.condition())
+                .takeWhile(Expression::deterministic)
+                .map(conjunct -> new Demand(conjunct, null, fresh));
+    }
+
+    private static LogicalPlan below(Filter filter, List<Demand> demands) {
+        LogicalPlan child = push(filter.child(), demands);
+        return child == filter.child() ? filter : RuntimeFilters.without(filter.condition(), child);
+    }
+
+    private static LogicalPlan byJoin(Join join) {
+        if (join.condition().isEmpty() || !join.condition().get().deterministic()) {
+            return join;
+        }
+        int larger = SmallSide.bytesRead(join.left()) >= SmallSide.bytesRead(join.right()) ? 0 : 1;
+        LogicalPlan narrowed = byOtherSide(join, larger);
+        return narrowed != join ? narrowed : byOtherSide(join, 1 - larger);
+    }
+
+    private static LogicalPlan byOtherSide(Join join, int side) {
+        LogicalPlan large = join.children().apply(side);
+        SmallSide small = dropsUnmatched(join.joinType(), side)
+                ? new SmallSide(join.children().apply(1 - side))
+                : SmallSide.useless(join.children().apply(1 - side), "the join also needs the rows that do not match");
+        LogicalPlan narrowed = push(
+                large,
+                Scala.conjuncts(join.condition().get())
+                        .flatMap(conjunct -> Demand.ofJoin(conjunct, large, small))
+                        .toList());
+        if (narrowed == large) {
+            return join;
+        }
+        return Scala.withChildren(
+                join, side == 0 ? List.of(narrowed, small.pinned()) : List.of(small.pinned(), narrowed));
+    }
+
+    private static boolean dropsUnmatched(JoinType type, int side) {
+        if (type instanceof InnerLike || type instanceof LeftSemi$) {
+            return true;
+        }
+        return side == 0
+                ? type instanceof RightOuter$
+                : type instanceof LeftOuter$ || type instanceof LeftAnti$ || type instanceof ExistenceJoin;
+    }
+
+    /** Whether dropping a row of that side only drops the results that were made of it. */
+    private static boolean passesDemands(JoinType type, int side) {
+        return side == 0 ? dropsUnmatched(type, 1) : type instanceof InnerLike || type instanceof RightOuter$;
+    }
+
+    private static LogicalPlan push(LogicalPlan plan, List<Demand> all) {
+        List<Demand> demands =
+                all.stream().filter(demand -> demand.isAbout(plan)).toList();
+        if (demands.stream().noneMatch(Demand::fresh) || !takesRowsOneByOne(plan)) {
+            return plan;
+        }
+        if (plan instanceof Filter filter) {
+            return below(
+                    filter,
+                    Stream.concat(demands.stream(), demandsOf(filter, false)).toList());
+        }
+        if (plan instanceof Project project) {
+            return pushAs(project, demands, meanings(project.projectList()));
+        }
+        if (plan instanceof Generate generate
+                && generate.generator() instanceof Explode explode
+                && !generate.outer()
+                && explode.child().dataType() instanceof ArrayType) {
+            return pushAs(
+                    generate,
+                    demands,
+                    Map.of(generate.generatorOutput().head().exprId(), Subject.elementOf(explode.child())));
+        }
+        if (plan instanceof Union union) {
+            return Scala.mapChildren(union, child -> push(child, substitute(demands, byPosition(union, child))));
+        }
+        if (plan instanceof Join join) {
+            LogicalPlan narrowed = Scala.withChildren(
+                    join,
+                    List.of(
+                            passesDemands(join.joinType(), 0) ? push(join.left(), demands) : join.left(),
+                            passesDemands(join.joinType(), 1) ? push(join.right(), demands) : join.right()));
+            // A side that has become small can now narrow the other.
+            return narrowed == join ? join : byJoin((Join) narrowed);
+        }
+        return plan.children().isEmpty() ? IndexedScan.of(plan, demands) : plan;
+    }
+
+    /** A seeded random number, or a counter, depends on the rows before. */
+    private static boolean takesRowsOneByOne(LogicalPlan node) {
+        return !seesHowItIsRead(node)
+                && Scala.list(node.expressions()).stream()
+                        .allMatch(expression ->
+                                expression.deterministic() || (expression instanceof Alias alias && isHarmless(alias)));
+    }
+
+    private static boolean isHarmless(Alias alias) {
+        return alias.child() instanceof InputFileName
+                || (alias.child() instanceof MonotonicallyIncreasingID && MERGE_ROW_NUMBERS.contains(alias.name()));
+    }
+
+    private static LogicalPlan pushAs(LogicalPlan node, List<Demand> demands, Map<ExprId, Expression> meanings) {
+        return Scala.mapChildren(node, child -> push(child, substitute(demands, meanings)));
+    }
+
+    private static List<Demand> substitute(List<Demand> demands, Map<ExprId, Expression> meanings) {
+        return demands.stream().map(demand -> demand.substitute(meanings)).toList();
+    }
+
+    /** No term has two columns in it. Such an alias becomes an unknown column, lest demands double in size at each node. */
+    private static Map<ExprId, Expression> meanings(Seq<NamedExpression> projection) {
+        Map<ExprId, Expression> meanings = new HashMap<>();
+        for (NamedExpression named : Scala.list(projection)) {
+            if (named instanceof Alias alias) {
+                boolean simple = Scala.parts(alias.child())
+                                .filter(Attribute.class::isInstance)
+                                .count()
+                        == 1;
+                meanings.put(
+                        alias.exprId(),
+                        simple ? alias.child() : alias.toAttribute().newInstance());
+            }
+        }
+        return meanings;
+    }
+
+    private static Map<ExprId, Expression> byPosition(Union union, LogicalPlan child) {
+        Map<ExprId, Expression> meanings = new HashMap<>();
+        Iterator<Attribute> theirs = Scala.list(child.output()).iterator();
+        Scala.list(union.output()).forEach(ours -> meanings.putIfAbsent(ours.exprId(), theirs.next()));
+        return meanings;
+    }
+}

@@ -1,0 +1,93 @@
+package io.tidemark.spark;
+
+import io.tidemark.connector.Filter;
+import io.tidemark.connector.PlanRequest;
+import io.tidemark.connector.Source;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scan as its source has planned it.
+ *
+ * @param <F> the source's own description of a data file
+ */
+interface SourceScan<F> {
+    /** Fetching one row costs the servers about what scanning this much costs a few dozen of Spark's cores. */
+    double SCAN_BYTES_PER_ROW = 256 << 10;
+
+    /** A column that the source knows without the data, given a file and ascending positions in it. */
+    interface Derived<F> {
+        List<@Nullable Object> at(F file, List<Long> positions);
+
+        static <F> Derived<F> constant(Function<F, @Nullable Object> value) {
+            return (file, positions) -> Collections.nCopies(positions.size(), value.apply(file));
+        }
+
+        static <F> Derived<F> position() {
+            return (file, positions) -> new ArrayList<>(positions);
+        }
+    }
+
+    /** Goes by names, so that the classes of a format that is not installed are never loaded. */
+    static Optional<SourceScan<?>> of(LogicalPlan leaf) {
+        if (leaf instanceof DataSourceV2ScanRelation relation
+                && relation.scan().getClass().getName().startsWith("org.apache.iceberg.")) {
+            return Optional.of(new IcebergScan(relation));
+        }
+        if (leaf instanceof LogicalRelation relation
+                && relation.relation() instanceof HadoopFsRelation files
+                && files.location().getClass().getName().startsWith("org.apache.spark.sql.delta.")
+                && files.fileFormat().getClass().getSimpleName().equals("DeltaParquetFileFormat")) {
+            return Optional.of(new DeltaScan(relation, files));
+        }
+        return Optional.empty();
+    }
+
+    LogicalPlan leaf();
+
+    String name();
+
+    /** @throws NoIndex if this is not a plain read of one snapshot */
+    Source source();
+
+    PlanRequest request(Filter filter);
+
+    /** Empty if Tidemark does not know the column, or might have other values for it. */
+    Optional<Column> column(Attribute attribute);
+
+    Optional<Derived<F>> derived(Attribute attribute);
+
+    /** No row of another file may come back: the source may have met a condition by leaving that file out. */
+    List<F> files();
+
+    String location(F file);
+
+    /** What {@code input_file_name()} gives. */
+    String inputName(F file);
+
+    /** The same scan of only these of its files. */
+    LogicalPlan of(List<F> files);
+
+    /** For work on each file, where deriving a column may read it. */
+    default <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
+        return items.stream().map(work).toList();
+    }
+
+    default double bytes() {
+        return leaf().stats().sizeInBytes().toDouble();
+    }
+
+    /** A side with more rows than this is not small. */
+    default int maxKeys() {
+        return (int) Math.max(10_000, Math.min(100_000, bytes() / SCAN_BYTES_PER_ROW));
+    }
+}

@@ -1,0 +1,366 @@
+package io.tidemark.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.awaitility.Awaitility.await;
+
+import io.tidemark.client.IndexDefinition;
+import io.tidemark.client.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every statement goes to a Spark with the extension's jar and to one without. Each has its own copy of the tables. */
+@Tag("slow")
+class SparkExtensionTest {
+    private static final Path HOME = Path.of("..");
+    private static final long SEED = Long.getLong("tidemark.seed", 1);
+    private static final int ROUNDS = Integer.getInteger("tidemark.rounds", 10);
+    private static final String ON_READ =
+            "'write.merge.mode'='merge-on-read', 'write.update.mode'='merge-on-read', 'write.delete.mode'='merge-on-read'";
+
+    enum Kind {
+        COPIED("iceberg"),
+        POSITIONS("iceberg PARTITIONED BY (region, bucket(2, id)) TBLPROPERTIES (" + ON_READ + ")"),
+        LINEAGE("iceberg TBLPROPERTIES ('format-version'='3', " + ON_READ + ")"),
+        DELTA("delta PARTITIONED BY (region)"),
+        VECTORS("delta TBLPROPERTIES ('delta.enableDeletionVectors'='true', 'delta.columnMapping.mode'='name')");
+
+        final String definition;
+        final String shortName = name().toLowerCase(Locale.ROOT);
+        final String table;
+
+        Kind(String definition) {
+            this.definition = definition;
+            table = (isDelta() ? "spark_catalog.default." : "lake.db.") + shortName;
+        }
+
+        boolean isDelta() {
+            return definition.startsWith("delta");
+        }
+    }
+
+    @TempDir
+    static Path folder;
+
+    private static TestCluster cluster;
+    private static Spark stock;
+    private static Spark extended;
+
+    private final SplittableRandom random = new SplittableRandom(SEED);
+
+    @BeforeAll
+    static void start() throws Exception {
+        Launchers.assumeInstalled(Path.of("spark/extension"));
+        Path lake = Files.createDirectories(folder.resolve("lake"));
+        Path catalog = Files.writeString(folder.resolve("lake.properties"), "type=hadoop\nwarehouse=" + lake);
+        cluster = new TestCluster(folder, "cluster", options -> options.catalog("lake", catalog));
+        stock = spark(folder.resolve("stock"), folder.resolve("stock/lake"), "");
+        extended = extended(folder, _ -> true);
+        both("SET spark.sql.defaultCatalog=spark_catalog");
+        for (Kind kind : Kind.values()) {
+            String place = "the " + kind.shortName;
+            both("CREATE TABLE " + kind.table + " USING " + kind.definition
+                    + (kind.isDelta() ? " LOCATION '${env:LAKE}/" + place + "'" : "") + " AS "
+                    + SparkStatements.rowsOf("(SELECT id, id n FROM range(0, " + SparkStatements.ROWS + ", 1, 3))"));
+            Table table = kind.isDelta()
+                    ? cluster.client.followDelta(
+                            "our_" + kind.shortName, lake.resolve(place).toUri().toString(), null)
+                    : cluster.client.follow("our_" + kind.shortName, "lake", "db." + kind.shortName, null);
+            SparkStatements.INDEXES.stream()
+                    .map(terms -> table.createIndex(
+                            IndexDefinition.of(terms.replace(',', '_').replaceAll("\\W.*", ""), terms.split(","))))
+                    .toList()
+                    .forEach(index -> index.awaitReady());
+        }
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        if (cluster != null) {
+            cluster.close();
+            stock.close();
+            extended.close();
+        }
+    }
+
+    /** Delta takes a job to plan each query, so it gets only those that read whole rows, parts of columns or a file's name. */
+    @ParameterizedTest
+    @CsvSource({"POSITIONS, SELECT", "VECTORS, \\* FROM .t |who|parcels|notes|input_file"})
+    void explainNamesTheIndexOrWhyThereIsNone(Kind kind, String chosen) {
+        both("SET spark.sql.adaptive.enabled=" + !kind.isDelta());
+        awaitHelp(extended, kind.table);
+        assertSoftly(softly -> {
+            for (Map.Entry<String, String> query : having(chosen, SparkStatements.HELPED)) {
+                String sql = fill(query.getValue(), kind);
+                softly.assertThat(explain(extended, sql))
+                        .as(sql)
+                        .containsPattern(kind.shortName + ": index .*" + query.getKey());
+                softly.check(() -> both(sql));
+            }
+            for (Map.Entry<String, String> query : having(chosen, SparkStatements.UNHELPED)) {
+                String sql = fill(query.getValue(), kind);
+                softly.assertThat(explain(extended, sql))
+                        .as(sql)
+                        .contains(kind.shortName + ": no index: ", query.getKey());
+                softly.check(() -> both(sql));
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changesUseIndexesAndLeaveTheSameRows(Kind kind) {
+        both("SET spark.sql.adaptive.enabled=true");
+        for (String change : SparkStatements.HELPED_CHANGES) {
+            awaitHelp(extended, kind.table);
+            long saved = rowsRead(stock) - rowsRead(extended);
+            both(fill(change, kind));
+            assertThat(rowsRead(stock) - rowsRead(extended) - saved).as(change).isGreaterThan(100);
+            both("SELECT * FROM " + kind.table);
+        }
+    }
+
+    @Test
+    void randomStatementsGiveTheSameRowsWhileServersAreKilled() {
+        List<String> queries = Stream.concat(SparkStatements.HELPED.stream(), SparkStatements.UNHELPED.stream())
+                .map(Map.Entry::getValue)
+                .toList();
+        CompletableFuture<Void> fault = CompletableFuture.completedFuture(null);
+        for (int round = 0; round < ROUNDS; round++) {
+            Kind kind = Kind.values()[round % Kind.values().length];
+            both("SET spark.sql.adaptive.enabled=" + random.nextBoolean());
+            if (round % 3 == 1) {
+                fault.join();
+                String server = pick(cluster.nodes.servers()).name();
+                fault = CompletableFuture.runAsync(() -> {
+                    cluster.nodes.kill(server);
+                    cluster.nodes.restart(server);
+                });
+            }
+            both(fill(pick(round % 4 == 3 ? SparkStatements.HELPED_CHANGES : SparkStatements.OTHER_CHANGES), kind));
+            for (int query = 0; query < 5; query++) {
+                both(fill(pick(queries), kind));
+            }
+            both("SELECT * FROM " + kind.table);
+        }
+        fault.join();
+    }
+
+    @Test
+    void queriesScanWhileNoServerAnswersAndUseIndexesAgainAfterwards() {
+        awaitHelp(extended, Kind.POSITIONS.table);
+        String join = fill("SELECT * FROM $t JOIN $s ON id = k", Kind.POSITIONS);
+        cluster.nodes.servers().forEach(server -> cluster.nodes.kill(server.name()));
+        try {
+            assertThat(both(join)).isNotEmpty();
+            assertThat(explain(extended, join)).contains("no index: ");
+            both(fill(SparkStatements.HELPED_CHANGES.getFirst(), Kind.POSITIONS));
+        } finally {
+            cluster.nodes.servers().parallelStream().forEach(server -> cluster.nodes.restart(server.name()));
+        }
+        awaitHelp(extended, Kind.POSITIONS.table);
+        both(join);
+    }
+
+    @Test
+    void theJoinReadsTheVeryRowsWhoseKeysWereLookedUp() {
+        awaitHelp(extended, Kind.COPIED.table);
+        String join =
+                "SELECT k, depot FROM (SELECT ticket() + id + 20 k FROM range(5)) LEFT JOIN lake.db.copied ON depot = k";
+        assertThat(explain(extended, join)).contains("index depot_slot");
+        assertThat(extended.sql(join).rows())
+                .isNotEmpty()
+                .allSatisfy(row -> assertThat(row.get(1)).isEqualTo(row.get(0)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COPIED, conflicting files", "POSITIONS, conflicting files", "VECTORS, CONCURRENT_APPEND"})
+    void aMergeStillFailsOnAConcurrentAppendOfAnotherKeyAndOnTwoMatches(Kind kind, String conflict) {
+        String id = both("SELECT min(id) FROM (SELECT id FROM " + kind.table
+                        + " WHERE id > 0 GROUP BY id HAVING count(*) = 1)")
+                .getFirst()
+                .getFirst();
+        String merge = "MERGE INTO " + kind.table
+                + " USING (SELECT explode(array(%s)) k) ON id = k WHEN MATCHED THEN UPDATE SET depot = %s";
+        for (Spark spark : List.of(stock, extended)) {
+            awaitHelp(extended, kind.table);
+            assertThatThrownBy(() -> spark.sql(merge.formatted(id + ", " + id, "0")))
+                    .hasMessageFindingMatch("MERGE_CARDINALITY|MULTIPLE_SOURCE_ROW");
+            assertThatThrownBy(() -> spark.sql(
+                            merge.formatted(id, "meanwhile('INSERT INTO " + kind.table + " (id) VALUES (-1)')")))
+                    .hasMessageContaining(conflict);
+        }
+        both("SELECT * FROM " + kind.table);
+    }
+
+    @Test
+    void anUpdateKeepsRowIdsAlsoOfRowsThatWereRewrittenBefore() {
+        String ids = "SELECT id, _row_id FROM lake.db.lineage";
+        List<List<String>> before = extended.sql(ids).rows();
+        for (int time = 0; time < 2; time++) {
+            awaitHelp(extended, Kind.LINEAGE.table);
+            String update = "UPDATE lake.db.lineage SET name = concat(name, '.') WHERE depot = 77";
+            assertThat(explain(extended, update)).containsPattern("index depot_slot: \\d+ rows");
+            both(update);
+        }
+        assertThat(sorted(extended.sql(ids).rows())).isEqualTo(sorted(before));
+    }
+
+    @Test
+    void timeTravelAndBranchesReadTheirOwnSnapshots() {
+        awaitHelp(extended, Kind.COPIED.table);
+        both("ALTER TABLE lake.db.copied CREATE TAG earlier");
+        both("ALTER TABLE lake.db.copied CREATE BRANCH audit");
+        String version = stock.sql("DESCRIBE HISTORY " + Kind.DELTA.table + " LIMIT 1")
+                .rows()
+                .getFirst()
+                .getFirst();
+        both("UPDATE lake.db.copied.branch_audit SET name = 'audited' WHERE depot = 99");
+        Map.of(Kind.COPIED, "'earlier'", Kind.DELTA, version).forEach((kind, earlier) -> {
+            both("DELETE FROM " + kind.table + " WHERE depot = 99");
+            awaitHelp(extended, kind.table);
+            String query = "SELECT * FROM " + kind.table + " VERSION AS OF " + earlier + " WHERE depot = 99";
+            assertThat(explain(extended, query)).contains("index depot_slot");
+            assertThat(both(query)).isNotEmpty();
+        });
+        assertThat(both("SELECT DISTINCT name FROM lake.db.copied.branch_audit WHERE depot = 99"))
+                .containsExactly(List.of("audited"));
+    }
+
+    @Test
+    void fieldsAreKnownByIdAndAColumnThatCannotBeSentStillSkipsFiles() {
+        both(
+                "CREATE TABLE lake.db.changed USING iceberg TBLPROPERTIES ('format-version'='3') AS SELECT hash(id) a, int(id) b, "
+                        + "named_struct('x', int(id), 'y', -id, 'z', id) s, parse_json(string(id)) v FROM range(0, 4000, 1, 4)");
+        cluster.client
+                .follow("changed", "lake", "db.changed", null)
+                .createIndex(IndexDefinition.of("a", "a"))
+                .awaitReady();
+        both("ALTER TABLE lake.db.changed CREATE TAG earlier");
+        Stream.of(
+                        "RENAME COLUMN a TO id",
+                        "RENAME COLUMN b TO a",
+                        "DROP COLUMN s.z",
+                        "RENAME COLUMN s.y TO z",
+                        "ALTER COLUMN s.x TYPE bigint")
+                .forEach(change -> both("ALTER TABLE lake.db.changed " + change));
+        both("INSERT INTO lake.db.changed (id) VALUES (1)");
+        awaitHelp(extended, "lake.db.changed");
+        for (String field : List.of("s.x", "s.y", "s.z", "b")) {
+            assertThat(both("SELECT " + field + " FROM lake.db.changed VERSION AS OF 'earlier' WHERE a = hash(7L)"))
+                    .hasSize(1);
+        }
+        assertThat(both("SELECT id, a, s FROM lake.db.changed WHERE id = hash(7L) AND a = 7"))
+                .hasSize(1);
+        String side = "(SELECT to_json(v) FROM lake.db.changed JOIN (SELECT hash(id) k FROM range(%d, %d)) ON id = k)";
+        String union = side.formatted(5, 7) + " UNION ALL " + side.formatted(3005, 3007);
+        assertThat(explain(extended, union)).contains("index a: 1 of 5 files");
+        assertThat(both(union)).hasSize(4);
+        awaitHelp(extended, Kind.VECTORS.table);
+        String withSize =
+                "SELECT id, _metadata.file_size > 0 FROM " + Kind.VECTORS.table + " WHERE array_contains(tags, 't45')";
+        assertThat(explain(extended, withSize)).containsPattern("index tags: \\d+ of \\d+ files");
+        both(withSize);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/io/delta/, lake.db.copied", "/org/apache/iceberg/, delta.`${env:LAKE}/the delta`"})
+    void itLoadsWithOnlyOneOfTheFormats(String missing, String table, @TempDir Path own) throws IOException {
+
+        try (Spark alone = extended(own, jar -> !jar.contains(missing))) {
+            alone.sql("SET spark.sql.defaultCatalog=spark_catalog");
+            awaitHelp(alone, table);
+            assertThat(alone.sql("SELECT DISTINCT depot FROM " + table + " WHERE depot = 55")
+                            .rows())
+                    .containsExactly(List.of("55"));
+        }
+    }
+
+    private static Spark extended(Path own, Predicate<String> jars) throws IOException {
+        return spark(own, folder.resolve("lake"), Spark.jarsWithExtension(HOME, jars));
+    }
+
+    /** Statements on tables so small end before the optimizing compiler would pay off. */
+    private static Spark spark(Path own, Path lake, String jars) throws IOException {
+        return new Spark(
+                Launchers.SPARK,
+                String.join(",", cluster.nodes.serverUrls()),
+                2,
+                Files.createDirectories(own),
+                Map.of(
+                        "LAKE",
+                        lake.toString(),
+                        "ENGINE_CLASSPATH",
+                        jars,
+                        "JDK_JAVA_OPTIONS",
+                        "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC"));
+    }
+
+    private static List<Map.Entry<String, String>> having(String pattern, List<Map.Entry<String, String>> queries) {
+        return queries.stream()
+                .filter(query -> query.getValue().matches(".*(" + pattern + ").*"))
+                .toList();
+    }
+
+    private static void awaitHelp(Spark spark, String table) {
+        await().pollInSameThread()
+                .pollDelay(Duration.ZERO)
+                .atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(explain(spark, "SELECT id FROM " + table + " WHERE id = 5"))
+                        .contains(": index "));
+    }
+
+    private static String explain(Spark spark, String sql) {
+        String plan = spark.sql("EXPLAIN " + sql).rows().getFirst().getFirst();
+        return plan.substring(Math.max(0, plan.indexOf("(Tidemark)")));
+    }
+
+    private static long rowsRead(Spark spark) {
+        return Long.parseLong(spark.sql("ROWS READ").rows().getFirst().getFirst());
+    }
+
+    private static List<List<String>> both(String sql) {
+        CompletableFuture<QueryShell.Result> expected =
+                CompletableFuture.supplyAsync(() -> stock.sql(sql), Thread::startVirtualThread);
+        List<List<String>> rows;
+        try {
+            rows = extended.sql(sql).rows();
+        } finally {
+            expected.join();
+        }
+        assertThat(sorted(rows))
+                .as("seed %d: %s", SEED, sql)
+                .isEqualTo(sorted(expected.join().rows()));
+        return rows;
+    }
+
+    private static List<String> sorted(List<List<String>> rows) {
+        return rows.stream().map(Object::toString).sorted().toList();
+    }
+
+    private String fill(String statement, Kind kind) {
+        return SparkStatements.fill(statement, kind.table, random);
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}
