@@ -146,7 +146,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
             latencies.record(table, startMillis, clock.since(startNanos));
         }
         if (report.repeated()) {
-            return report;
+            return Map.of("instant", report.instant(), "repeated", true);
         }
         return taken.uncheckedKeys()
                 ? Map.of("instant", report.instant(), "unchecked_keys", true)
