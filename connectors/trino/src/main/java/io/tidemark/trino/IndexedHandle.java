@@ -1,7 +1,6 @@
 package io.tidemark.trino;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import io.tidemark.connector.Field;
 import io.tidemark.connector.Indexes;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergTableHandle;
@@ -66,8 +65,9 @@ public final class IndexedHandle extends IcebergTableHandle {
     }
 
     /** For {@code EXPLAIN ANALYZE}, which prints the handle after the scan. */
-    void report(String outcome) {
-        this.outcome = outcome;
+    ScanPlan noting(ScanPlan plan) {
+        outcome = plan.text();
+        return plan;
     }
 
     static String noIndex(String reason) {
@@ -93,12 +93,12 @@ public final class IndexedHandle extends IcebergTableHandle {
 
     /** A connector learns of a dynamic filter only when the scan starts. */
     private String forJoins(Prospect.Indexed known) {
-        Set<Field> read = getProjectedColumns().stream()
-                .filter(known::covers)
-                .map(column -> Field.iceberg(column.getId()))
+        Set<Integer> read = getProjectedColumns().stream()
+                .filter(ScanFilter::canCompare)
+                .map(IcebergColumnHandle::getId)
                 .collect(Collectors.toSet());
         List<String> names = known.indexes().list().stream()
-                .filter(index -> read.contains(index.fields().getFirst()))
+                .filter(index -> read.contains(index.fields().getFirst().id()))
                 .map(Indexes.Index::name)
                 .toList();
         return names.isEmpty() ? "" : ", but a join can use " + String.join(", ", names);

@@ -157,7 +157,12 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             Indexes indexes = withoutDefaults(client.indexes(source), table);
             return indexes.list().isEmpty()
                     ? new Prospect.None(indexes.reason())
-                    : new Prospect.Indexed(source, snapshot.snapshotId(), snapshot.manifestListLocation(), indexes);
+                    : new Prospect.Indexed(
+                            source,
+                            snapshot.snapshotId(),
+                            snapshot.manifestListLocation(),
+                            handle.getNameMappingJson().orElse(""),
+                            indexes);
         }
     }
 }

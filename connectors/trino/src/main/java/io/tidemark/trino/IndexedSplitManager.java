@@ -1,9 +1,7 @@
 package io.tidemark.trino;
 
-import com.google.common.util.concurrent.Futures;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergTransactionManager;
-import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.ConnectorSplitManager;
@@ -13,14 +11,9 @@ import io.trino.spi.connector.ConnectorTransactionHandle;
 import io.trino.spi.connector.Constraint;
 import io.trino.spi.function.table.ConnectorTableFunctionHandle;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
 
 /** Wraps Iceberg's splits for the scans that an index may help. */
-record IndexedSplitManager(
-        ConnectorSplitManager iceberg,
-        IcebergTransactionManager transactions,
-        ScanPlanner planner,
-        ExecutorService planning)
+record IndexedSplitManager(ConnectorSplitManager iceberg, IcebergTransactionManager transactions, ScanPlanner planner)
         implements ConnectorSplitManager {
     /** Iceberg waits 1 s for a join's small side, since it gains little. With an index, giving up costs the whole scan. */
     private static final long JOIN_WAIT_MILLIS = 20_000;
@@ -43,22 +36,15 @@ record IndexedSplitManager(
                 || !(table instanceof IndexedHandle handle && handle.prospect() instanceof Prospect.Indexed known)) {
             return scan;
         }
-        boolean joinsOnIndex =
-                dynamicColumns.stream().map(IcebergColumnHandle.class::cast).anyMatch(known::covers);
+        boolean joinsOnIndex = dynamicColumns.stream()
+                .map(IcebergColumnHandle.class::cast)
+                .anyMatch(column -> ScanFilter.isIndexed(column, known.indexes()));
         long stockWait = scan.getRequestedDynamicFilterWaitTimeoutMillis();
         StockSplits splits = new StockSplits(scan);
         return new IndexedSplitSource(
                 splits,
                 joinsOnIndex && stockWait > 0 ? Math.max(stockWait, JOIN_WAIT_MILLIS) : stockWait,
-                dynamic -> Futures.submit(
-                        () -> {
-                            try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
-                                ScanPlan plan = planner.plan(session, handle, known, dynamic, splits);
-                                handle.report(plan.text());
-                                return plan;
-                            }
-                        },
-                        planning));
+                dynamic -> planner.plan(session, handle, known, dynamic, splits));
     }
 
     @Override

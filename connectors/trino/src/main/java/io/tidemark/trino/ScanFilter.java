@@ -34,6 +34,13 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
     /** Trino takes -0.0 for 0.0, and an index need not. */
     private static final Set<String> NOT_COMPARED = Set.of("double", "float", ColumnTerms.NESTED);
 
+    static boolean isIndexed(IcebergColumnHandle column, Indexes indexes) {
+        return canCompare(column)
+                && indexes.list().stream()
+                        .flatMap(index -> index.fields().stream())
+                        .anyMatch(field -> field.id() == column.getId());
+    }
+
     static boolean canCompare(IcebergColumnHandle column) {
         return ColumnTerms.of(column)
                 .filter(term -> !NOT_COMPARED.contains(term.type()))
@@ -42,15 +49,16 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
 
     /** The names of the indexes that make a request worth sending. */
     List<String> servedBy(Indexes indexes) {
-        Map<Field, Domain> all = byField(enforced.intersect(tested));
-        Map<Field, Domain> beyondPartitions = byField(tested);
+        Map<Integer, Domain> all = byField(enforced.intersect(tested));
+        Set<Integer> beyondPartitions = byField(tested).keySet();
         return indexes.list().stream()
-                .filter(index -> index.fields().stream().anyMatch(beyondPartitions::containsKey))
-                .filter(index -> index.sorted()
-                        ? all.containsKey(index.fields().getFirst())
-                        : index.fields().stream()
-                                .allMatch(field ->
-                                        all.get(field) instanceof Domain domain && domain.isNullableDiscreteSet()))
+                .filter(index -> index.fields().stream().map(Field::id).anyMatch(beyondPartitions::contains))
+                .filter(index -> (index.sorted() ? index.fields().subList(0, 1) : index.fields())
+                        .stream()
+                                .allMatch(field -> all.get(field.id()) instanceof Domain domain
+                                        && (domain.isNullableDiscreteSet()
+                                                || (index.sorted()
+                                                        && field.functions().isEmpty()))))
                 .map(Indexes.Index::name)
                 .toList();
     }
@@ -59,24 +67,21 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
     boolean onlyListsKeysOf(Indexes indexes) {
         return enforced.isAll()
                 && tested.getDomains().orElse(Map.of()).entrySet().stream()
-                        .allMatch(condition ->
-                                indexes.has(Field.iceberg(condition.getKey().getId()))
-                                        && condition.getValue().isNullableDiscreteSet());
+                        .allMatch(condition -> isIndexed(condition.getKey(), indexes)
+                                && condition.getValue().isNullableDiscreteSet());
     }
 
     /** Holds wherever this one does. */
     Filter on(Indexes indexes) {
         return Filter.and(conditions(enforced.intersect(tested))
-                .filter(condition ->
-                        indexes.has(Field.iceberg(condition.getKey().getId())))
+                .filter(condition -> isIndexed(condition.getKey(), indexes))
                 .map(condition -> filterOf(ColumnTerms.of(condition.getKey()).orElseThrow(), condition.getValue()))
                 .toList());
     }
 
-    private static Map<Field, Domain> byField(TupleDomain<IcebergColumnHandle> filter) {
+    private static Map<Integer, Domain> byField(TupleDomain<IcebergColumnHandle> filter) {
         return conditions(filter)
-                .collect(Collectors.toMap(
-                        condition -> Field.iceberg(condition.getKey().getId()), Map.Entry::getValue));
+                .collect(Collectors.toMap(condition -> condition.getKey().getId(), Map.Entry::getValue));
     }
 
     private static Stream<Map.Entry<IcebergColumnHandle, Domain>> conditions(TupleDomain<IcebergColumnHandle> filter) {

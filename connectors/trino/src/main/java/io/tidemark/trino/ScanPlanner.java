@@ -1,5 +1,7 @@
 package io.tidemark.trino;
 
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.airlift.log.Logger;
 import io.tidemark.connector.Plan;
 import io.tidemark.connector.PlanClient;
@@ -9,43 +11,50 @@ import io.tidemark.connector.Term;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergSplit;
 import io.trino.plugin.iceberg.IcebergTablePartitioning;
+import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.DynamicFilterSnapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Asks Tidemark for a scan's rows, or else for its files. */
-record ScanPlanner(PlanClient client, RowsDecoder decoder) {
+record ScanPlanner(PlanClient client, RowsDecoder decoder, ExecutorService threads) {
     private static final Logger LOG = Logger.get(ScanPlanner.class);
 
     /** Never fails, since the ordinary scan is always right. */
-    ScanPlan plan(
+    ListenableFuture<ScanPlan> plan(
             ConnectorSession session,
             IndexedHandle table,
             Prospect.Indexed known,
             DynamicFilterSnapshot dynamic,
             StockSplits scan) {
-        try {
-            ScanFilter filter =
-                    table.filterWith(dynamic.currentPredicate().transformKeys(IcebergColumnHandle.class::cast));
-            if (filter.servedBy(known.indexes()).isEmpty()) {
-                return ScanPlan.ordinary(ScanFilter.UNSERVED);
-            }
-            PlanRequest request = known.request(filter.on(known.indexes()));
-            return ask(
-                    session,
-                    table,
-                    filter.onlyListsKeysOf(known.indexes())
-                            ? request
-                            : request.withMaxRows(scan.costInFetches(dynamic)));
-        } catch (IOException | RuntimeException e) {
-            LOG.warn(e, "Cannot use a plan for %s", table.getSchemaTableName());
-            return ScanPlan.ordinary("Cannot use Tidemark's plan: " + e.getMessage());
+        ScanFilter filter = table.filterWith(dynamic.currentPredicate().transformKeys(IcebergColumnHandle.class::cast));
+        if (filter.servedBy(known.indexes()).isEmpty()) {
+            return Futures.immediateFuture(table.noting(ScanPlan.ordinary(ScanFilter.UNSERVED)));
         }
+        return Futures.submit(
+                () -> {
+                    try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
+                        PlanRequest request = known.request(filter.on(known.indexes()));
+                        if (!filter.onlyListsKeysOf(known.indexes())) {
+                            long fetches = scan.costInFetches(dynamic);
+                            if (fetches == 0) {
+                                return table.noting(ScanPlan.ordinary("The manifests rule out every file"));
+                            }
+                            request = request.withMaxRows(fetches);
+                        }
+                        return table.noting(ask(session, table, request));
+                    } catch (IOException | RuntimeException e) {
+                        LOG.warn(e, "Cannot use a plan for %s", table.getSchemaTableName());
+                        return table.noting(ScanPlan.ordinary("Cannot use Tidemark's plan: " + e.getMessage()));
+                    }
+                },
+                threads);
     }
 
     private ScanPlan ask(ConnectorSession session, IndexedHandle table, PlanRequest request) throws IOException {

@@ -66,8 +66,7 @@ final class TidemarkConnector implements Connector {
                 new IndexedSplitManager(
                         iceberg.getSplitManager(),
                         transactions,
-                        new ScanPlanner(client, new RowsDecoder(iceberg.getInjector())),
-                        planning),
+                        new ScanPlanner(client, new RowsDecoder(iceberg.getInjector()), planning)),
                 LOADER);
     }
 
