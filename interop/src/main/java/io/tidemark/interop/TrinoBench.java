@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -65,9 +64,7 @@ final class TrinoBench implements Callable<Integer> {
             description = "Untimed runs of each selective query through the plugin, with other values.")
     private int warmUps = 30;
 
-    @Option(
-            names = "--covering",
-            description = "Times the selective queries again with indexes that hold the narrow columns.")
+    @Option(names = "--covering", description = "Also times a join that a covering index answers.")
     private boolean covering;
 
     @Option(names = "--heap-mib", description = "Of the server and of the worker. Trino's is the variable TRINO_HEAP.")
@@ -158,13 +155,10 @@ final class TrinoBench implements Callable<Integer> {
                     table,
                     IndexDefinition.of("id", Rows.SHIPMENT_ID).layout(Layout.HASH),
                     IndexDefinition.of("postcode", Rows.POSTCODE));
-            compareSelective("", "t.*");
+            compareSelective("postcode", this::postcode);
+            compareJoin("", "t.*");
             compare("no_index", () -> new Query("SELECT count(*) FROM $T WHERE weight_grams = " + weight()));
-            compare(
-                    "no_index_one_file",
-                    () -> new Query(
-                            "SELECT count(*) FROM $T WHERE event_time < TIMESTAMP '2027-01-01 00:00:01 UTC' AND weight_grams > "
-                                    + weight()));
+            compare("no_index_no_file", () -> new Query("SELECT count(*) FROM $T WHERE weight_grams = -" + weight()));
             compare(
                     "half_the_postcodes",
                     () -> new Query(
@@ -175,20 +169,9 @@ final class TrinoBench implements Callable<Integer> {
                 compare("join_" + ids, () -> new Query(join("count(*), sum(t.weight_grams)", side)));
             }
             if (covering) {
-                List<String> narrow = rows.columns().stream()
-                        .limit(Rows.NARROW_COLUMNS)
-                        .map(column -> column.name())
-                        .toList();
                 List.of("id", "postcode").forEach(index -> table.index(index).drop());
-                build(
-                        table,
-                        Stream.of(Rows.SHIPMENT_ID, Rows.POSTCODE)
-                                .map(key -> IndexDefinition.of(key, key)
-                                        .including(narrow.stream()
-                                                .filter(Predicate.not(key::equals))
-                                                .toArray(String[]::new)))
-                                .toArray(IndexDefinition[]::new));
-                compareSelective("_covered", "t." + String.join(", t.", narrow));
+                build(table, IndexDefinition.of("id_covering", Rows.SHIPMENT_ID).including(Rows.POSTCODE, Rows.STATUS));
+                compareJoin("_covered", "t.shipment_id, t.recipient_postcode, t.status");
             }
         }
 
@@ -196,17 +179,17 @@ final class TrinoBench implements Callable<Integer> {
             Stream.of(indexes).map(table::createIndex).toList().forEach(index -> index.awaitReady());
         }
 
-        private void compareSelective(String suffix, String columns) {
-            for (int i = 0; i < warmUps; i++) {
-                run(postcode(columns), INDEXED);
-                run(fewIds(columns), INDEXED);
-            }
-            compare("postcode" + suffix, () -> postcode(columns));
-            compare("join_" + IDS + suffix, () -> fewIds(columns));
+        private void compareJoin(String suffix, String columns) {
+            compareSelective("join_" + IDS + suffix, () -> fewIds(columns));
+        }
+
+        private void compareSelective(String name, Supplier<Query> queries) {
+            Stream.generate(queries).limit(warmUps).forEach(query -> run(query, INDEXED));
+            compare(name, queries);
         }
 
         /** That of a random row, so busy postcodes come more often. */
-        private Query postcode(String columns) {
+        private Query postcode() {
             int postcode = random.longs(0, rowCount)
                     .mapToInt(rows.postcodes()::of)
                     .filter(code -> code != Postcodes.NULL)
@@ -215,7 +198,7 @@ final class TrinoBench implements Callable<Integer> {
             LongStream.Builder matches = LongStream.builder();
             rows.postcodes().forEachSerial(postcode, rowCount, matches);
             return new Query(
-                    "SELECT %s FROM $T t WHERE recipient_postcode = '%s'".formatted(columns, Postcodes.text(postcode)),
+                    "SELECT * FROM $T WHERE recipient_postcode = '%s'".formatted(Postcodes.text(postcode)),
                     OptionalLong.of(matches.build().count()));
         }
 

@@ -220,6 +220,19 @@ class TrinoTest {
                 .hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"stock", "indexed"})
+    void anUpdateFailsIfARivalDeletesItsRowMeanwhile(String connector) {
+        String table = "contested_" + connector;
+        create(table, 2, "region");
+        follow(table);
+        catalog.beforeNextCommit(() -> deleteByEquality(table, List.<Object[]>of(new Object[] {4L})));
+        assertThatThrownBy(() -> rows("UPDATE $T SET sender = 'x' WHERE id = 4", connector + ".db." + table))
+                .hasMessageContaining("conflicting delete");
+        assertThat(rows("SELECT * FROM $T WHERE id = 4", connector + ".db." + table))
+                .isEmpty();
+    }
+
     @Test
     void aTableIsCreatedInTidemarksCatalogWholeOrNotAtAll() {
         trino.sql("CREATE TABLE own.default.made (id bigint, postcode varchar)");

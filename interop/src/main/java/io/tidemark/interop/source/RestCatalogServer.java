@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
@@ -56,6 +57,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final HttpServer http;
     private final AtomicLong requestsOfFollowers = new AtomicLong();
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
+    private final AtomicReference<Runnable> beforeNextCommit = new AtomicReference<>(() -> {});
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
     private volatile @Nullable String restrictions;
@@ -105,6 +107,10 @@ public final class RestCatalogServer implements AutoCloseable {
                         "name=lake",
                         "uri=" + jdbcProperties.get("uri"),
                         "warehouse=" + jdbcProperties.get("warehouse")));
+    }
+
+    public void beforeNextCommit(Runnable rival) {
+        beforeNextCommit.set(rival);
     }
 
     public void setAwayForFollowers(boolean away) {
@@ -188,9 +194,11 @@ public final class RestCatalogServer implements AutoCloseable {
         if (table.matches()) {
             TableIdentifier id = TableIdentifier.of(NAMESPACE, table.group(1));
             return switch (exchange.getRequestMethod()) {
-                case "POST" ->
-                    CatalogHandlers.updateTable(
+                case "POST" -> {
+                    beforeNextCommit.getAndSet(() -> {}).run();
+                    yield CatalogHandlers.updateTable(
                             catalog, id, JSON.readValue(exchange.getRequestBody(), UpdateTableRequest.class));
+                }
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
                 default -> {
                     Object reply = CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
