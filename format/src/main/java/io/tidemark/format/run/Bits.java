@@ -54,6 +54,18 @@ final class Bits {
         return at;
     }
 
+    /** As {@link #readStream} for a stream of {@code count} numbers, but passes over the groups outside {@code [from, to)}. */
+    static int readPart(byte[] source, int start, long[] values, int count, int from, int to) {
+        int at = start;
+        for (int first = 0; first < count; first += GROUP) {
+            int end = Math.min(count, first + GROUP);
+            at = first < to && from < end
+                    ? readGroup(source, at, values, first, end)
+                    : skipGroup(source, at, end - first);
+        }
+        return at;
+    }
+
     /** The position after a stream of 1 to {@link #GROUP} numbers. */
     static int skipGroup(byte[] source, int start, int count) {
         return start + 1 + (count * width(source, start) + Byte.SIZE - 1) / Byte.SIZE;

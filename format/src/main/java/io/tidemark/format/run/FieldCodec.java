@@ -34,6 +34,8 @@ final class FieldCodec {
 
     private static final double WORTHWHILE_SHARE = 0.9;
 
+    private static final byte[] ANY = {};
+
     private final NumberCodec numbers = new NumberCodec();
     private final WordCodec words = new WordCodec(numbers);
     private final DistinctValues distinct = new DistinctValues();
@@ -106,35 +108,45 @@ final class FieldCodec {
         return at;
     }
 
-    /** Returns the keys' bytes in all, for {@link #join}. */
-    int read(byte[] source, int start, long[] rows, int keys) {
+    /** Reads the keys from {@link #firstKey} to {@link #endKey}, which include all with the prefix. Returns their bytes, for {@link #join}. */
+    int read(byte[] source, int start, long[] rows, int keys, byte[] prefix) {
         int fields = (int) Bits.getLong(source, start) & 0xFFFF;
         while (decoded.size() < fields) {
             decoded.add(new FieldValues());
         }
         decoded.subList(fields, decoded.size()).clear();
-        int at = start + Short.BYTES;
-        int total = 0;
-        for (FieldValues values : decoded) {
-            values.resize(keys);
-            at = source[at] == DICTIONARY
-                    ? readDictionary(source, at + 1, values)
-                    : readValues(source, at, rows, values);
-            total = Math.addExact(total, values.totalLength());
+        FieldValues first = decoded.get(0).resize(keys);
+        int at = readField(source, start + Short.BYTES, rows, first, prefix);
+        first.narrowTo(prefix);
+        int total = first.lengthOf(first.from, first.to);
+        for (FieldValues values : decoded.subList(1, first.from < first.to ? fields : 1)) {
+            values.resize(keys).from = first.from;
+            values.to = first.to;
+            at = readField(source, at, rows, values, ANY);
+            total = Math.addExact(total, values.lengthOf(first.from, first.to));
         }
         return total;
     }
 
-    /** Key {@code i} becomes {@code target[offsets[i], offsets[i + 1])}, which must be padded. */
-    void join(int keys, byte[] target, int[] offsets) {
+    int firstKey() {
+        return decoded.get(0).from;
+    }
+
+    int endKey() {
+        return decoded.get(0).to;
+    }
+
+    /** Key {@code i} of those read becomes {@code target[offsets[i], offsets[i + 1])}, which must be padded. */
+    void join(byte[] target, int[] offsets) {
         FieldValues[] fields = decoded.toArray(FieldValues[]::new);
+        int first = firstKey();
         int end = 0;
-        for (int key = 0; key < keys; key++) {
+        for (int key = first, endKey = endKey(); key < endKey; key++) {
             for (FieldValues values : fields) {
                 PaddedBytes.copy(values.bytes, values.starts[key], target, end, values.lengths[key]);
                 end += values.lengths[key];
             }
-            offsets[key + 1] = end;
+            offsets[key - first + 1] = end;
         }
     }
 
@@ -195,22 +207,31 @@ final class FieldCodec {
         return end < 0 || textWins ? writeText(values, trials != null, target, start) : end;
     }
 
-    private int readValues(byte[] source, int start, long @Nullable [] rows, FieldValues values) {
+    private int readField(byte[] source, int start, long[] rows, FieldValues values, byte[] prefix) {
+        return source[start] == DICTIONARY
+                ? readDictionary(source, start + 1, values)
+                : readValues(source, start, rows, values, prefix);
+    }
+
+    private int readValues(byte[] source, int start, long @Nullable [] rows, FieldValues values, byte[] prefix) {
         return switch (source[start]) {
             case TEXT -> readText(source, start + 1, values);
-            case WORDS -> words.read(source, start + 1, rows, values);
+            case WORDS -> words.read(source, start + 1, rows, values, prefix);
             default -> throw new IllegalArgumentException("a field has the unknown form " + source[start]);
         };
     }
 
     private int readDictionary(byte[] source, int start, FieldValues values) {
         int count = values.count;
-        int at = numbers.read(source, start + Short.BYTES, ids, count);
-        values.count = Objects.checkIndex((int) Bits.getLong(source, start) & 0xFFFF, count + 1);
-        at = readValues(source, at, null, values);
-        values.count = count;
+        int from = values.from;
+        int to = values.to;
+        int at = numbers.read(source, start + Short.BYTES, ids, count, from, to);
+        values.resize(Objects.checkIndex((int) Bits.getLong(source, start) & 0xFFFF, count + 1));
+        at = readValues(source, at, null, values, ANY);
+        values.resize(count).from = from;
+        values.to = to;
         // No id is above its own place, so going backwards overwrites nothing that is still needed.
-        for (int i = count - 1; i >= 0; i--) {
+        for (int i = to - 1; i >= from; i--) {
             values.starts[i] = values.starts[(int) ids[i]];
             values.lengths[i] = values.lengths[(int) ids[i]];
         }

@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import io.tidemark.format.sort.PaddedBytes;
+import java.util.Arrays;
 
 /** One field of a block's keys: value {@code i} is {@code bytes[starts[i], starts[i] + lengths[i])}, in {@link PaddedBytes}. */
 final class FieldValues {
@@ -9,6 +10,11 @@ final class FieldValues {
     int[] lengths = {};
     int count;
 
+    /** A reader wants only the values from one up to another. */
+    int from;
+
+    int to;
+
     /** Forgets the values. */
     FieldValues resize(int values) {
         if (starts.length < values) {
@@ -16,6 +22,8 @@ final class FieldValues {
             lengths = new int[starts.length];
         }
         count = values;
+        from = 0;
+        to = values;
         return this;
     }
 
@@ -26,9 +34,24 @@ final class FieldValues {
         }
     }
 
+    /** For the first field of sorted keys: wants no value with which a key cannot have the prefix. */
+    void narrowTo(byte[] prefix) {
+        from = Search.first(from, to, i -> compareWith(i, prefix) >= 0);
+        to = Search.first(from, to, i -> compareWith(i, prefix) > 0);
+    }
+
+    private int compareWith(int i, byte[] prefix) {
+        int length = Math.min(lengths[i], prefix.length);
+        return Arrays.compareUnsigned(bytes, starts[i], starts[i] + length, prefix, 0, length);
+    }
+
     int totalLength() {
+        return lengthOf(0, count);
+    }
+
+    int lengthOf(int first, int end) {
         int total = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = first; i < end; i++) {
             total += lengths[i];
         }
         return total;

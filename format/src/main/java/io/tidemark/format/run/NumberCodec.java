@@ -90,20 +90,20 @@ final class NumberCodec {
         return Bits.writeStream(scratch, 0, count, target, start + 1 + NUMBER_BYTES);
     }
 
-    /** Returns the position after them. */
-    int read(byte[] source, int start, long[] values, int count) {
+    /** Gives at least the values in {@code [from, to)}, and returns the position after all. */
+    int read(byte[] source, int start, long[] values, int count, int from, int to) {
         return switch (source[start]) {
-            case OFFSETS -> readOffsets(source, start + 1, values, count);
-            case STEPS -> readSteps(source, start + 1, values, count);
-            case TREND -> readTrend(source, start + 1, values, count);
+            case OFFSETS -> readOffsets(source, start + 1, values, count, from, to);
+            case STEPS -> readSteps(source, start + 1, values, count, to);
+            case TREND -> readTrend(source, start + 1, values, count, from, to);
             default -> throw new IllegalArgumentException("its numbers have the unknown form " + source[start]);
         };
     }
 
-    private static int readOffsets(byte[] source, int start, long[] values, int count) {
+    private static int readOffsets(byte[] source, int start, long[] values, int count, int from, int to) {
         long lowest = Bits.getLong(source, start) & NUMBER_MASK;
-        int end = Bits.readStream(source, start + NUMBER_BYTES, values, 0, count);
-        for (int i = 0; i < count; i++) {
+        int end = Bits.readPart(source, start + NUMBER_BYTES, values, count, from, to);
+        for (int i = from; i < to; i++) {
             values[i] += lowest;
         }
         return end;
@@ -135,11 +135,11 @@ final class NumberCodec {
         return total;
     }
 
-    private static int readSteps(byte[] source, int start, long[] values, int count) {
+    private static int readSteps(byte[] source, int start, long[] values, int count, int to) {
         long mask = (1L << source[start]) - 1;
         long value = Bits.getLong(source, start + 1);
-        int end = Bits.readStream(source, start + 1 + NUMBER_BYTES, values, 0, count);
-        for (int i = 0; i < count; i++) {
+        int end = Bits.readPart(source, start + 1 + NUMBER_BYTES, values, count, 0, to);
+        for (int i = 0; i < to; i++) {
             value += values[i];
             values[i] = value & mask;
         }
@@ -239,7 +239,7 @@ final class NumberCodec {
         return pendingBits == 0 ? at : at + 1;
     }
 
-    private int readTrend(byte[] source, int start, long[] values, int count) {
+    private int readTrend(byte[] source, int start, long[] values, int count, int from, int to) {
         Objects.checkIndex(count - 1, zoned);
         findZones();
         double slope = Double.longBitsToDouble(Bits.getLong(source, start));
@@ -248,13 +248,21 @@ final class NumberCodec {
             least[zone] = Bits.getLong(source, at);
             widths[zone] = Objects.checkIndex(source[at + NUMBER_BYTES], MAX_BITS + 1);
         }
-        int bit = 0;
-        for (int i = 0; i < count; i++) {
+        int bit = bitsOf(0, from);
+        for (int i = from; i < to; i++) {
             int width = widths[zones[i]];
             long residual = (Bits.getLong(source, at + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1);
             values[i] = (residual + least[zones[i]] + (long) (slope * ordinals[i])) & NUMBER_MASK;
             bit += width;
         }
-        return at + (bit + Byte.SIZE - 1) / Byte.SIZE;
+        return at + (bit + bitsOf(to, count) + Byte.SIZE - 1) / Byte.SIZE;
+    }
+
+    private int bitsOf(int from, int to) {
+        int bits = 0;
+        for (int i = from; i < to; i++) {
+            bits += widths[zones[i]];
+        }
+        return bits;
     }
 }

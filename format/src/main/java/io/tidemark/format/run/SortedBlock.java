@@ -48,7 +48,7 @@ final class SortedBlock extends Block {
     @Override
     void decode(byte[] bytes, int start, int entries, Cut from, @Nullable Cut to) {
         int head = (int) Bits.getLong(bytes, start) & 0xFFFF;
-        boolean byField = (head & SortedEncoder.BY_FIELD) != 0;
+        boolean byField = isByField(bytes, start);
         keys = Objects.checkIndex(head & ~SortedEncoder.BY_FIELD, entries + 1);
         size = entries;
         walkedKey = 0;
@@ -62,10 +62,14 @@ final class SortedBlock extends Block {
         at = Bits.readStream(bytes, at, streams.gaps, 0, size);
         decodeOrdinals(streams.entriesLessOne, streams.gaps);
         if (byField) {
-            decodeFields(bytes, at);
+            decodeFields(bytes, at, sharedBy(from, to));
         } else {
             decodeKeys(bytes, at, streams.sharedLengths, streams.suffixLengths);
         }
+    }
+
+    static boolean isByField(byte[] bytes, int start) {
+        return (Bits.getLong(bytes, start) & SortedEncoder.BY_FIELD) != 0;
     }
 
     private void reserve() {
@@ -112,15 +116,33 @@ final class SortedBlock extends Block {
         streams.suffixes.read(bytes, start, sharedLengths, suffixLengths, keys, keyBytes, keyOffsets);
     }
 
-    private void decodeFields(byte[] bytes, int start) {
+    private static byte[] sharedBy(Cut from, @Nullable Cut to) {
+        int length = to == null ? 0 : Arrays.mismatch(from.key(), to.key());
+        return length < 0 ? from.key() : Arrays.copyOf(from.key(), length);
+    }
+
+    private void decodeFields(byte[] bytes, int start, byte[] prefix) {
         long[] firstOrdinals = streams.gaps;
         for (int key = 0; key < keys; key++) {
             firstOrdinals[key] = ordinals[firstEntries[key]];
         }
         FieldCodec fields = FieldCodec.take();
-        reserveKeyBytes(SortedEncoder.checkedKeyBytes(fields.read(bytes, start, firstOrdinals, keys), keys));
-        fields.join(keys, keyBytes, keyOffsets);
+        reserveKeyBytes(SortedEncoder.checkedKeyBytes(fields.read(bytes, start, firstOrdinals, keys, prefix), keys));
+        fields.join(keyBytes, keyOffsets);
+        keepOrdinalsOf(fields.firstKey(), fields.endKey());
         fields.giveBack();
+    }
+
+    private void keepOrdinalsOf(int firstKey, int endKey) {
+        int skipped = firstEntries[firstKey];
+        keys = endKey - firstKey;
+        size = firstEntries[endKey] - skipped;
+        if (skipped > 0) {
+            System.arraycopy(ordinals, skipped, ordinals, 0, size);
+            for (int key = 0; key <= keys; key++) {
+                firstEntries[key] = firstEntries[firstKey + key] - skipped;
+            }
+        }
     }
 
     private void reserveKeyBytes(int total) {

@@ -69,9 +69,24 @@ final class WordCodec {
         return at;
     }
 
-    /** Returns the position after them. */
-    int read(byte[] source, int start, long @Nullable [] rows, FieldValues values) {
-        int at = numbers.read(source, start, column, values.count);
+    /**
+     * Gives the wanted values, and returns the position after all.
+     *
+     * @param prefix empty unless the values are sorted. It may then cease to want those that begin otherwise.
+     */
+    int read(byte[] source, int start, long @Nullable [] rows, FieldValues values, byte[] prefix) {
+        int at = numbers.read(source, start, column, values.count, 0, values.count);
+        layOut(values);
+        for (int length = 1; length <= LONGEST_VALUE; length++) {
+            if (occurs[length]) {
+                at = readOfLength(source, at, length, select(values, rows, length), values, prefix);
+            }
+        }
+        numbers.setRows(ordinals, 0);
+        return at;
+    }
+
+    private void layOut(FieldValues values) {
         Arrays.fill(occurs, false);
         int total = 0;
         for (int i = 0; i < values.count; i++) {
@@ -82,17 +97,38 @@ final class WordCodec {
             total += Math.max(length, Long.BYTES);
         }
         values.reserveBytes(total);
-        for (int length = 1; length <= LONGEST_VALUE; length++) {
-            if (occurs[length]) {
-                int count = select(values, rows, length);
-                for (int end = (length - 1) % Long.BYTES + 1; end <= length; end += Long.BYTES) {
-                    at = readColumn(source, at, count);
-                    store(values.bytes, end, count);
-                }
+    }
+
+    private int readOfLength(byte[] source, int start, int length, int count, FieldValues values, byte[] prefix) {
+        int from = selectedBefore(values.from, count, values);
+        int to = selectedBefore(values.to, count, values);
+        int at = start;
+        for (int end = (length - 1) % Long.BYTES + 1; end <= length; end += Long.BYTES) {
+            at = readColumn(source, at, count, from, to);
+            if (count == values.count && end <= prefix.length) {
+                long wanted = wordBefore(prefix, end);
+                int below = Search.first(0, to - from, i -> Long.compareUnsigned(words[i], wanted) >= 0);
+                to = from + Search.first(below, to - from, i -> words[i] != wanted);
+                from += below;
+                Arrays.fill(words, 0, to - from, wanted);
+                values.from = from;
+                values.to = to;
             }
+            store(values.bytes, end, from, to);
         }
-        numbers.setRows(ordinals, 0);
         return at;
+    }
+
+    private int selectedBefore(int value, int selected, FieldValues values) {
+        return value == values.count ? selected : Search.first(0, selected, i -> starts[i] >= values.starts[value]);
+    }
+
+    private static long wordBefore(byte[] bytes, int end) {
+        long word = 0;
+        for (int i = Math.max(0, end - Long.BYTES); i < end; i++) {
+            word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[i]);
+        }
+        return word;
     }
 
     private int select(FieldValues values, long @Nullable [] rows, int length) {
@@ -126,11 +162,11 @@ final class WordCodec {
         return varying;
     }
 
-    private void store(byte[] bytes, int end, int count) {
+    private void store(byte[] bytes, int end, int from, int to) {
         int offset = Math.max(0, end - Long.BYTES);
         int shift = Byte.SIZE * Math.max(0, Long.BYTES - end);
-        for (int i = 0; i < count; i++) {
-            Bits.putLong(bytes, starts[i] + offset, Long.reverseBytes(words[i] << shift));
+        for (int i = from; i < to; i++) {
+            Bits.putLong(bytes, starts[i] + offset, Long.reverseBytes(words[i - from] << shift));
         }
     }
 
@@ -169,13 +205,16 @@ final class WordCodec {
         return at;
     }
 
-    private int readColumn(byte[] source, int start, int count) {
+    /** The wanted words become the first ones. */
+    private int readColumn(byte[] source, int start, int stored, int from, int to) {
+        int count = to - from;
         long small = BitGather.spread(source[start], ONES);
         long capitals = BitGather.spread(source[start + 1], ONES);
         Arrays.fill(words, 0, count, Bits.getLong(source, start + 2));
         int at = start + HEADER_BYTES;
         for (long left = Bits.getLong(source, start + 2 + Long.BYTES); left != 0; left &= ~lowPart(left)) {
-            at = numbers.read(source, at, column, count);
+            at = numbers.read(source, at, column, stored, from, to);
+            System.arraycopy(column, from, column, 0, from == 0 ? 0 : count);
             BitGather.spreadInto(column, lowPart(left), words, count);
         }
         if ((small | capitals) != 0) {

@@ -3,13 +3,17 @@ package io.tidemark.format.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -105,6 +109,7 @@ class FieldCodecTest {
             Run merged =
                     fixture.merge(List.of(whole, fixture.index(List.of(entries.subList(ROWS / 2, ROWS)), true)), 1);
             assertThat(fixture.scan(merged)).isEqualTo(fixture.expectedScan(merged));
+            assertPrefixesAreFound(fixture, merged, random);
             assertThat((double) merged.bytes() / ROWS)
                     .isLessThan(BYTES_BESIDE_THE_VALUE + mostBytes)
                     .isLessThan(2.0 * whole.bytes() / ROWS);
@@ -132,8 +137,14 @@ class FieldCodecTest {
             writer.setRows(rows, count);
             reader.setRows(rows, count);
 
-            assertThat(writer.write(values, count, bytes, 0)).isEqualTo(reader.read(bytes, 0, read, count));
+            assertThat(writer.write(values, count, bytes, 0)).isEqualTo(reader.read(bytes, 0, read, count, 0, count));
             assertThat(read).isEqualTo(values);
+            int from = random.nextInt(count);
+            int to = random.nextInt(from, count + 1);
+            long[] part = new long[count];
+            assertThat(reader.read(bytes, 0, part, count, from, to))
+                    .isEqualTo(reader.read(bytes, 0, read, count, 0, count));
+            assertThat(Arrays.equals(part, from, to, values, from, to)).isTrue();
             forms.add(bytes[0]);
         }
         assertThat(forms).hasSize(3);
@@ -147,6 +158,40 @@ class FieldCodecTest {
                 new RunFixture(Layout.SORTED, RunLimits.DEFAULT.with(new EntryShape(List.of(0, 5, 0))))) {
             Run run = fixture.build(keys.keys(random, 3000));
             assertThat(fixture.scan(run)).isEqualTo(fixture.expectedScan(run));
+            assertPrefixesAreFound(fixture, run, random);
+        }
+    }
+
+    @Test
+    void oneKeyOfABlockIsDecodedAlone() {
+        Random random = new Random(5);
+        List<byte[]> keys = Stream.generate(() -> version4(random) + "\0" + random.nextInt(5000))
+                .limit(1000)
+                .sorted()
+                .map(key -> key.getBytes(StandardCharsets.UTF_8))
+                .toList();
+        List<byte[]> blocks = new ArrayList<>();
+        SortedEncoder encoder = new SortedEncoder(
+                (bytes, length, entries, floor, last) -> blocks.add(Arrays.copyOf(bytes, length)),
+                RunLimits.DEFAULT.with(new EntryShape(List.of(0))),
+                true);
+        for (int row = 0; row < keys.size(); row++) {
+            encoder.key(Arrays.copyOf(keys.get(row), 128), 0, keys.get(row).length);
+            encoder.add(new long[] {row}, 0, 1);
+        }
+        encoder.finish();
+
+        SortedBlock block = new SortedBlock();
+        for (int row = 0; row < keys.size(); row++) {
+            KeyRange key = KeyRange.exactly(keys.get(row));
+            block.decode(
+                    blocks.get(0),
+                    0,
+                    keys.size(),
+                    new Cut(key.from(), 0),
+                    new Cut(Objects.requireNonNull(key.to()), 0));
+            assertThat(Arrays.copyOf(block.ordinals, block.size)).containsExactly(row);
+            assertThat(Arrays.copyOf(block.keyBytes, block.keyOffsets[1])).isEqualTo(key.from());
         }
     }
 
@@ -162,6 +207,23 @@ class FieldCodecTest {
             }
             assertThat(BitGather.gather(word, mask)).isEqualTo(gathered);
             assertThat(BitGather.spread(gathered, mask)).isEqualTo(word & mask);
+        }
+    }
+
+    private static void assertPrefixesAreFound(RunFixture fixture, Run run, Random random) {
+        List<RunFixture.Row> rows = fixture.model(run);
+        RunReader reader = fixture.coldReader();
+        for (int i = 0; i < 40; i++) {
+            byte[] key = rows.get(random.nextInt(rows.size())).key();
+            KeyRange range = KeyRange.startingWith(Arrays.copyOf(key, random.nextInt(key.length + 2)));
+            assertThat(fixture.find(reader, run, List.of(range)).stream()
+                            .sorted()
+                            .toList())
+                    .isEqualTo(rows.stream()
+                            .filter(row -> range.contains(row.key(), 0, row.key().length))
+                            .map(RunFixture.Row::address)
+                            .sorted()
+                            .toList());
         }
     }
 
