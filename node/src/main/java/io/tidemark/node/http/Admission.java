@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
-/** Bounds the requests in progress and their memory. What does not fit gets a quick 503. */
+/**
+ * Bounds the requests in progress and their memory. What does not fit gets a quick 503. Lookups first wait for a place: a refusal
+ * costs about as much as an answer, and refused callers come straight back.
+ */
 final class Admission {
     /** Long enough to ride out a burst, and short enough that a client soon tries another server. */
     static final Duration PATIENCE = Duration.ofMillis(500);
@@ -23,32 +25,47 @@ final class Admission {
 
     private static final Duration CUT_AFTER = Duration.ofSeconds(1);
 
-    private record Places(Semaphore free, Set<Ticket> holders) {}
+    private static final Duration BETWEEN_LOOKS_FOR_STALLS = Duration.ofMillis(20);
 
-    private final Map<Lane, Places> lanes = new EnumMap<>(Lane.class);
+    private record Occupancy(Places places, Set<Ticket> holders) {}
+
+    private final Map<Lane, Occupancy> lanes = new EnumMap<>(Lane.class);
     private final MemoryBudget memory;
+    private volatile long noneStalledNanos = System.nanoTime();
 
     Admission(long heapBytes) {
         memory = new MemoryBudget(heapBytes);
         for (Lane lane : Lane.values()) {
-            lanes.put(lane, new Places(new Semaphore(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
+            lanes.put(lane, new Occupancy(new Places(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }
     }
 
-    /** @param cut closes the request's connection */
-    Ticket admit(Lane lane, String path, Runnable cut) {
-        Places places = Objects.requireNonNull(lanes.get(lane));
-        try {
-            if (!places.free().tryAcquire()
-                    && !(cutSlowest(places.holders())
-                            && places.free().tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS))) {
-                throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
-            }
-        } catch (InterruptedException e) {
-            throw stopping(e);
+    /** Tells whether the request has got a place, with which it must then be {@linkplain #admit admitted}. */
+    CompletableFuture<Boolean> seekPlace(Lane lane) {
+        Occupancy occupancy = Objects.requireNonNull(lanes.get(lane));
+        if (occupancy.places().tryTake()) {
+            return CompletableFuture.completedFuture(true);
         }
-        Ticket ticket = new Ticket(lane, lane.poolOfBody(path), places, cut);
-        places.holders().add(ticket);
+        if (lane != Lane.LOOKUP) {
+            return cutSlowest(occupancy.holders())
+                    ? occupancy.places().take(PATIENCE)
+                    : CompletableFuture.completedFuture(false);
+        }
+        long now = System.nanoTime();
+        if (now - noneStalledNanos > BETWEEN_LOOKS_FOR_STALLS.toNanos() && !cutSlowest(occupancy.holders())) {
+            noneStalledNanos = now;
+        }
+        return occupancy.places().take(PATIENCE);
+    }
+
+    /** @param cut closes the request's connection */
+    Ticket admit(Lane lane, boolean hasPlace, String path, Runnable cut) {
+        if (!hasPlace) {
+            throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
+        }
+        Occupancy occupancy = Objects.requireNonNull(lanes.get(lane));
+        Ticket ticket = new Ticket(lane, lane.poolOfBody(path), occupancy, cut);
+        occupancy.holders().add(ticket);
         return ticket;
     }
 
@@ -84,16 +101,16 @@ final class Admission {
 
         private final Lane lane;
         private final Pool bodies;
-        private final Places places;
+        private final Occupancy occupancy;
         private final Runnable cut;
 
         /** By pool, including what has since been moved to the slow clients'. */
         private final long[] granted = new long[Pool.values().length];
 
-        private Ticket(Lane lane, Pool bodies, Places places, Runnable cut) {
+        private Ticket(Lane lane, Pool bodies, Occupancy occupancy, Runnable cut) {
             this.bodies = bodies;
             this.lane = lane;
-            this.places = places;
+            this.occupancy = occupancy;
             this.cut = cut;
         }
 
@@ -151,8 +168,8 @@ final class Admission {
                 release(pool);
             }
             memory.release(this, Pool.SLOW_CLIENTS);
-            places.holders().remove(this);
-            places.free().release();
+            occupancy.holders().remove(this);
+            occupancy.places().giveBack();
         }
     }
 }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -70,22 +71,47 @@ final class Dispatcher extends Handler.Abstract {
                 guard.identify(request);
                 throw ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path);
             }
-            name = match.route().method() + " " + match.route().path();
-            run(
-                    match,
-                    request,
-                    response,
-                    new AuthorizedRequest(
-                            request, match.route().open() ? Principal.STRANGER : guard.identify(request)));
-            record(request, name, response.getStatus());
-            callback.succeeded();
-        } catch (IOException | RuntimeException | StackOverflowError e) {
-            TidemarkException error = Failures.classify(e);
-            ErrorStyle.Reply reply = Failures.replyTo(request, error, errors);
-            record(request, name, reply.status());
-            Failures.report(response, error, reply, callback);
+            Route route = match.route();
+            name = nameOf(route);
+            AuthorizedRequest visit =
+                    new AuthorizedRequest(request, route.open() ? Principal.STRANGER : guard.identify(request));
+            visit.require(route.access());
+            CompletableFuture<Boolean> place = admission.seekPlace(route.lane());
+            if (place.isDone()) {
+                answer(match, place.join(), visit, response, callback);
+            } else {
+                var unused = place.thenAccept(granted ->
+                        request.getContext().execute(() -> answer(match, granted, visit, response, callback)));
+            }
+        } catch (RuntimeException e) {
+            fail(e, name, response, callback);
         }
         return true;
+    }
+
+    private void answer(
+            RouteTable.Match match, boolean hasPlace, AuthorizedRequest visit, Response response, Callback callback) {
+        String name = nameOf(match.route());
+        try {
+            run(match, hasPlace, visit.request(), response, visit);
+            record(visit.request(), name, response.getStatus());
+            callback.succeeded();
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            fail(e, name, response, callback);
+        } catch (Error e) {
+            callback.failed(e);
+        }
+    }
+
+    private void fail(Throwable cause, String routeName, Response response, Callback callback) {
+        TidemarkException error = Failures.classify(cause);
+        ErrorStyle.Reply reply = Failures.replyTo(response.getRequest(), error, errors);
+        record(response.getRequest(), routeName, reply.status());
+        Failures.report(response, error, reply, callback);
+    }
+
+    private static String nameOf(Route route) {
+        return route.method() + " " + route.path();
     }
 
     /** Many clients read no reply until they have sent everything, and would see a reset if the rest went unread. */
@@ -104,12 +130,12 @@ final class Dispatcher extends Handler.Abstract {
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(("This node is starting. " + startNote).strip()));
     }
 
-    private void run(RouteTable.Match match, Request request, Response response, AuthorizedRequest visit)
+    private void run(
+            RouteTable.Match match, boolean hasPlace, Request request, Response response, AuthorizedRequest visit)
             throws IOException {
         Route route = match.route();
-        visit.require(route.access());
-        try (Admission.Ticket ticket =
-                admission.admit(route.lane(), Request.getPathInContext(request), () -> ClientConnection.cut(request))) {
+        try (Admission.Ticket ticket = admission.admit(
+                route.lane(), hasPlace, Request.getPathInContext(request), () -> ClientConnection.cut(request))) {
             ticket.allowBody(request.getLength());
             RequestBody body = new RequestBody(Request.asInputStream(request), ticket);
             ReplyBody reply = new ReplyBody(response, ticket.pace);

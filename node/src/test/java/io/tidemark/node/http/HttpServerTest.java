@@ -236,6 +236,37 @@ class HttpServerTest {
     }
 
     @Test
+    void placesGoToThoseWhoWaitInTheirOrderAndNotToOneWhoHasGivenUp() {
+        Places places = new Places(1);
+        assertThat(places.tryTake()).isTrue();
+        assertThat(places.take(Duration.ZERO).join()).isFalse();
+        CompletableFuture<Boolean> first = places.take(Duration.ofHours(1));
+        assertThat(places.take(Duration.ZERO).join()).isFalse();
+        CompletableFuture<Boolean> second = places.take(Duration.ofHours(1));
+
+        places.giveBack();
+        assertThat(first).isCompletedWithValue(true);
+        assertThat(second).isNotDone();
+        places.giveBack();
+        assertThat(second).isCompletedWithValue(true);
+        assertThat(places.tryTake()).isFalse();
+        places.giveBack();
+        assertThat(places.tryTake()).isTrue();
+    }
+
+    @Test
+    void aLookupThatGetsNoPlaceInTimeIsRefused() throws Exception {
+        List<CompletableFuture<HttpResponse<String>>> held = Stream.generate(() -> start("/many", ""))
+                .limit(Lane.LOOKUP.maxConcurrent())
+                .toList();
+        entered.acquire(held.size());
+        assertError(post("/many", ""), 503, "unavailable");
+        release.complete(true);
+        assertThat(held)
+                .allSatisfy(reply -> assertThat(reply.join().statusCode()).isEqualTo(200));
+    }
+
+    @Test
     void refusesABodyThatThereIsNoMemoryFor() throws Exception {
         String large = "x".repeat(MEMORY_BUDGET / 10);
         CompletableFuture<HttpResponse<String>> first = start("/upload", large);
