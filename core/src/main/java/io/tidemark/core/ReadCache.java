@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** One memory budget for everything decoded from immutable objects. Concurrent misses share one load. */
 public final class ReadCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
+    private static final int HITS_EXPECTED = 8;
     /** With a worker's default cache, a quarter of its heap. */
     private static final double JOB_BYTES_PER_CACHE_BYTE = 2;
 
@@ -64,6 +65,15 @@ public final class ReadCache {
     /** A value that replaces another keeps the standing that the other's hits have earned. */
     public void put(CacheKey key, Object value, long sizeInBytes) {
         values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, sizeInBytes + ENTRY_OVERHEAD_BYTES)));
+    }
+
+    /** For a value that nobody has asked for yet, which a full cache would turn away for lack of hits. */
+    public void putExpected(CacheKey key, Object value, long sizeInBytes) {
+        put(key, value, 0);
+        for (int i = 0; i < HITS_EXPECTED; i++) {
+            var unused = values.getIfPresent(key);
+        }
+        put(key, value, sizeInBytes);
     }
 
     /** For callers that gather their misses into one read. */

@@ -119,6 +119,9 @@ public interface Scheduler {
 
     /** Maps in order on up to {@code parallelism} threads, the caller's included. A failure stops the rest. */
     default <A, B> List<B> map(List<A> inputs, int parallelism, Function<? super A, ? extends B> function) {
+        if (inputs.isEmpty()) {
+            return new ArrayList<>();
+        }
         List<B> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
         AtomicInteger next = new AtomicInteger();
         AtomicReference<Throwable> failure = new AtomicReference<>();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedRuns<T> {
     private final Scheduler scheduler;
     private final Supplier<T> work;
-    private final Pace pace;
+    private final Runnable gather;
     private @Nullable CompletableFuture<T> waiting;
     private boolean running;
 
@@ -20,7 +20,12 @@ public final class SharedRuns<T> {
 
     /** Runs keep to a {@link Pace}. Those who ask while one waits for its turn still share it. */
     public SharedRuns(Scheduler scheduler, Duration meanGap, Supplier<T> work) {
-        this.pace = new Pace(scheduler, meanGap);
+        this(scheduler, new Pace(scheduler, meanGap)::awaitTurn, work);
+    }
+
+    /** @param gather may wait before each run, so that more callers share it */
+    public SharedRuns(Scheduler scheduler, Runnable gather, Supplier<T> work) {
+        this.gather = gather;
         this.scheduler = scheduler;
         this.work = work;
     }
@@ -43,7 +48,7 @@ public final class SharedRuns<T> {
 
     private void drain() {
         while (goesOn()) {
-            pace.awaitTurn();
+            gather.run();
             CompletableFuture<T> outcome = take();
             try {
                 outcome.complete(work.get());

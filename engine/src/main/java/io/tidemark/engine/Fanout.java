@@ -5,6 +5,7 @@ import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -14,10 +15,13 @@ import java.util.function.Function;
  */
 public final class Fanout {
     private static final Duration SLOW = Duration.ofMillis(1);
+    private static final Duration MISS = Duration.ofMillis(5);
     /** A store that can use this many threads is missing its caches, so steps need not prove that they are slow. */
     private static final int COLD_PARALLELISM = 128;
 
     private static final int FEW_STEPS = 64;
+
+    private static final int QUICK_MAPS_WHEN_WARM = 32;
 
     private final Scheduler scheduler;
     private final ObjectStore store;
@@ -25,12 +29,18 @@ public final class Fanout {
     /** These are held while a large read waits for its share of the cores. */
     private final Helpers ofManySteps = new Helpers();
 
+    /** In a row. The store does not hear of what the caches in memory answer. */
+    private final AtomicInteger quickMaps = new AtomicInteger();
+
     public Fanout(Scheduler scheduler, ObjectStore store) {
         this.scheduler = scheduler;
         this.store = store;
     }
 
     public <A, B> List<B> map(List<A> inputs, Function<? super A, ? extends B> work) {
+        if (inputs.isEmpty()) {
+            return new ArrayList<>();
+        }
         Function<A, B> step = input -> {
             scheduler.betweenSteps();
             return work.apply(input);
@@ -53,11 +63,20 @@ public final class Fanout {
                 pool.giveBack(helpers);
             }
         }
+        note(scheduler.since(start));
         return results;
     }
 
+    private void note(Duration time) {
+        if (time.compareTo(MISS) >= 0) {
+            quickMaps.set(0);
+        } else if (quickMaps.get() < QUICK_MAPS_WHEN_WARM) {
+            quickMaps.incrementAndGet();
+        }
+    }
+
     public boolean cold() {
-        return store.distance().usefulParallelism() >= COLD_PARALLELISM;
+        return quickMaps.get() < QUICK_MAPS_WHEN_WARM && store.distance().usefulParallelism() >= COLD_PARALLELISM;
     }
 
     private final class Helpers {

@@ -105,11 +105,12 @@ final class CommitLoader {
                 ? scheduler.start(() -> named.requireStored(node))
                 : CompletableFuture.completedFuture(true);
         PartLoader loader = new PartLoader(
-                store,
-                scheduler,
-                new ParquetFiles(store, scheduler, node.cache()),
-                leader.hashes()::keep,
-                this::keepEntries);
+                        store,
+                        scheduler,
+                        new ParquetFiles(store, scheduler, node.cache()),
+                        leader.hashes()::keep,
+                        this::keepEntries)
+                .showingPartsTo(part -> leader.hashes().coming().add(table.id(), part));
         List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
             scheduler.betweenSteps();
             return loader.load(table, token);

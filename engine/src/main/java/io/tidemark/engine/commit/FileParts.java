@@ -18,6 +18,7 @@ import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.tail.ComingPart;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
@@ -106,6 +107,7 @@ final class FileParts {
     }
 
     private KeysRef readAndStoreKeys(ParquetSource source) {
+        leader.hashes().coming().add(table.id(), new ComingPart(new Part(source, null, Map.of()), "", new byte[0]));
         KeySetBuilder keys = new KeySetBuilder();
         try {
             parquet.open(source).readKeys(table.schema().keyColumns(), keys::add);
@@ -122,6 +124,7 @@ final class FileParts {
         });
         KeysRef stored = new KeysRef(new Slice(location, 0, bytes.length), keys.count());
         leader.hashes().keep(stored, bytes);
+        leader.hashes().coming().add(table.id(), new ComingPart(new Part(null, stored, Map.of()), location, bytes));
         return stored;
     }
 

@@ -9,6 +9,7 @@ import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.sort.Strides;
+import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
 import io.tidemark.format.vector.DeleteLogShard;
@@ -16,6 +17,7 @@ import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
@@ -139,8 +141,9 @@ public final class Liveness {
 
     /** Confirms the tail's hits of several checks together, which takes fewer reads than one by one. */
     public void confirm(List<FileCheck> checks) {
-        search.confirm(
-                checks.stream().flatMap(check -> check.pendingHits().stream()).toList());
+        List<TailHit> hits = new ArrayList<>();
+        checks.forEach(check -> hits.addAll(check.pendingHits()));
+        search.confirm(hits);
         checks.forEach(FileCheck::keepConfirmed);
     }
 
@@ -199,10 +202,17 @@ public final class Liveness {
     }
 
     private List<DeleteLogShard> shardsFor(List<DataFile> files) {
-        long foldedThrough =
-                files.stream().mapToLong(DataFile::foldedThrough).min().orElse(Long.MAX_VALUE);
-        return DeleteLogRun.shardsOf(
-                log.runs().stream().filter(run -> run.through() > foldedThrough).toList());
+        long foldedThrough = Long.MAX_VALUE;
+        for (DataFile file : files) {
+            foldedThrough = Math.min(foldedThrough, file.foldedThrough());
+        }
+        List<DeleteLogShard> shards = new ArrayList<>();
+        for (DeleteLogRun run : log.runs()) {
+            if (run.through() > foldedThrough) {
+                shards.addAll(run.shards());
+            }
+        }
+        return shards;
     }
 
     private List<FileCheck> check(List<DataFile> files, List<DeleteLogShard> shards, Supplier<DigestRows> findDeletes) {
@@ -211,20 +221,22 @@ public final class Liveness {
                 : readers.scheduler().fork(() -> readers.vectorsOf(files));
         DigestRows deletes = findDeletes.get();
         Iterator<DeletionVector> vectors = readers.scheduler().await(reading).iterator();
-        List<FileCheck> checks = files.stream()
-                .map(file -> new FileCheck(
-                        file,
-                        vectors.next(),
-                        log.through(),
-                        unsettled(file) ? search : null,
-                        tail.settledThrough().applyAsLong(file)))
-                .toList();
+        List<FileCheck> checks = new ArrayList<>(files.size());
+        for (DataFile file : files) {
+            checks.add(new FileCheck(
+                    file,
+                    vectors.next(),
+                    log.through(),
+                    unsettled(file) ? search : null,
+                    tail.settledThrough().applyAsLong(file)));
+        }
         addLogged(checks, deletes);
         return checks;
     }
 
     private static void addLogged(List<FileCheck> checks, DigestRows deletes) {
-        long[] ids = checks.stream().mapToLong(check -> check.file().id()).toArray();
+        long[] ids = new long[checks.size()];
+        Arrays.setAll(ids, i -> checks.get(i).file().id());
         for (int delete = 0; delete < deletes.size(); delete++) {
             checks.get(Arrays.binarySearch(ids, Address.fileId(deletes.key(delete))))
                     .addLogged(Address.position(deletes.key(delete)), deletes.value(delete), deletes.digest(delete));

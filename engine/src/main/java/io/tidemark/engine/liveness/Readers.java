@@ -16,10 +16,10 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The readers of each stored format, over one node's store and cache. */
 public record Readers(
@@ -55,23 +55,44 @@ public record Readers(
         return of(new ForwardingStore(store) {}, scheduler, new ReadCache(scheduler, AFRESH_CACHE_BYTES));
     }
 
+    /** The same readers and cache, which take that object from these bytes. */
+    public Readers having(String location, byte[] bytes) {
+        return of(
+                new ForwardingStore(store) {
+                    @Override
+                    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                        if (slice.location().equals(location) && slice.offset() + slice.length() <= bytes.length) {
+                            System.arraycopy(bytes, (int) slice.offset(), target, targetOffset, (int) slice.length());
+                        } else {
+                            super.read(slice, etag, target, targetOffset);
+                        }
+                    }
+                },
+                scheduler,
+                cache);
+    }
+
     public boolean hasVectorsOf(List<DataFile> files) {
-        return files.stream()
-                .allMatch(file ->
-                        file.vector() == null || vectors.cached(file.vector().slice()));
+        for (DataFile file : files) {
+            if (file.vector() != null && !vectors.cached(file.vector().slice())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Each file's stored vector, in few requests. */
     public List<DeletionVector> vectorsOf(List<DataFile> files) {
-        List<Slice> slices = files.stream()
-                .map(DataFile::vector)
-                .filter(Objects::nonNull)
-                .map(VectorRef::slice)
-                .toList();
+        List<Slice> slices = new ArrayList<>();
+        for (DataFile file : files) {
+            if (file.vector() != null) {
+                slices.add(file.vector().slice());
+            }
+        }
         Iterator<DeletionVector> stored = vectors.readAll(slices, scheduler).iterator();
-        return files.stream()
-                .map(file -> file.vector() == null ? DeletionVector.EMPTY : stored.next())
-                .toList();
+        List<DeletionVector> all = new ArrayList<>(files.size());
+        files.forEach(file -> all.add(file.vector() == null ? DeletionVector.EMPTY : stored.next()));
+        return all;
     }
 
     public void forEachKey(DataFile file, List<Column> columns, KeyVisitor visitor) {

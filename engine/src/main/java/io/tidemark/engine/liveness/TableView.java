@@ -108,7 +108,12 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
 
     /** Whether the file is in the table, and known to come from a commit that superseded its keys' earlier rows. */
     public boolean hasUpserts(long id) {
-        return file(id) instanceof DataFile file
+        return file(id) != null && hadUpserts(id);
+    }
+
+    /** The same at any instant at which the file is in the table. */
+    public boolean hadUpserts(long id) {
+        return state.file(id) instanceof DataFile file
                 && state.history().get(file.addedAt()) instanceof Event event
                 && event.kind() == Event.Kind.COMMIT;
     }

@@ -3,7 +3,6 @@ package io.tidemark.engine.lookup;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyRange;
-import io.tidemark.format.run.Layout;
 import io.tidemark.format.tail.TailEntry;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailSearch;
@@ -13,6 +12,7 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.StoredRun;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +27,10 @@ final class CandidateFinder {
     /** A run with this share of the entries is likely enough to have the key to be worth a read at once. */
     private static final int RUNS_SEARCHED_FIRST_FOR_SIZE = 4;
 
+    record RunProbe(StoredRun stored, List<KeyRange> ranges) {}
+
+    record Steps(List<StoredRun> first, List<StoredRun> later) {}
+
     private final TableView view;
     private final Index index;
     private final LongPredicate files;
@@ -34,6 +38,7 @@ final class CandidateFinder {
     private final Map<Long, KeyRange> fromTail = new LinkedHashMap<>();
     private final KeyRanges remaining;
     private final boolean oneKey;
+    private final boolean exactKeys;
     private final boolean askedTail;
 
     CandidateFinder(TableView view, Index index, KeyRanges ranges, LongPredicate files, ReadTrace trace) {
@@ -42,8 +47,9 @@ final class CandidateFinder {
         this.index = index;
         this.trace = trace;
         this.oneKey = ranges.oneKey();
-        this.askedTail = index.spec().encodesKeyOf(view.state().schema()) && ranges.allExact();
-        this.remaining = askedTail ? answerFromTail(ranges) : ranges;
+        this.exactKeys = ranges.allExact();
+        this.askedTail = exactKeys && index.spec().encodesKeyOf(view.state().schema());
+        this.remaining = askedTail && !ranges.ranges().isEmpty() ? answerFromTail(ranges) : ranges;
     }
 
     /** Counts the keys that the tail answered too: a row of one of them matches the lookup, but supersedes no other key. */
@@ -80,17 +86,10 @@ final class CandidateFinder {
             fill(window);
             return;
         }
-        List<StoredRun> all = runs();
-        long bytes = all.stream().mapToLong(stored -> stored.run().bytes()).sum();
-        RunLives lives = lives();
-        RunFilters filters = filters();
-        Map<Boolean, List<StoredRun>> runsFirst = all.stream()
-                .collect(Collectors.partitioningBy(stored -> lives.mayHaveDuplicates(index, stored, view.instant())
-                        || filters.has(stored)
-                        || stored.run().bytes() * RUNS_SEARCHED_FIRST_FOR_SIZE >= bytes));
+        Steps steps = inSteps(runs());
         Map<Boolean, List<DataFile>> debtLater = debt().stream().collect(Collectors.partitioningBy(DataFile::upserted));
-        search(runsFirst.getOrDefault(true, List.of()), debtLater.getOrDefault(false, List.of()), window);
-        List<StoredRun> runs = runsFirst.getOrDefault(false, List.of());
+        search(steps.first(), debtLater.getOrDefault(false, List.of()), window);
+        List<StoredRun> runs = steps.later();
         List<DataFile> debt = debtLater.getOrDefault(true, List.of());
         if (!(runs.isEmpty() && debt.isEmpty()) && !hasLiveRow.getAsBoolean()) {
             search(runs, debt, window);
@@ -98,8 +97,44 @@ final class CandidateFinder {
     }
 
     private void search(List<StoredRun> runs, List<DataFile> debt, AddressWindow window) {
-        view.fanout().map(runs, run -> search(run, window));
+        view.fanout().map(probes(runs, index.spec().entryRanges(remaining.ranges())), probe -> search(probe, window));
         view.fanout().map(debt, file -> scan(file, window));
+    }
+
+    /** Leaves out the runs whose filters have none of the entries. */
+    List<RunProbe> probes(List<StoredRun> runs, List<KeyRange> entries) {
+        RunFilters filters = filters();
+        List<RunProbe> probes = new ArrayList<>();
+        for (StoredRun stored : runs) {
+            List<KeyRange> ranges = exactKeys ? filters.passing(stored, entries) : entries;
+            if (ranges.isEmpty()) {
+                trace.readRun(stored, 0);
+            } else {
+                probes.add(new RunProbe(stored, ranges));
+            }
+        }
+        return probes;
+    }
+
+    /** A search for record keys needs the later runs only for a key that has no live row by then: see {@link #fillUntil}. */
+    Steps inSteps(List<StoredRun> all) {
+        if (all.size() < 2 || HeaderNote.REVIVED_ROWS.isIn(view.state().header())) {
+            return new Steps(all, List.of());
+        }
+        RunLives lives = lives();
+        RunFilters filters = filters();
+        Steps steps = new Steps(new ArrayList<>(), new ArrayList<>());
+        for (StoredRun stored : all) {
+            boolean first = filters.has(stored) || lives.mayHaveDuplicates(index, stored, view.instant());
+            (first ? steps.first() : steps.later()).add(stored);
+        }
+        if (!steps.later().isEmpty()) {
+            long bytes = all.stream().mapToLong(stored -> stored.run().bytes()).sum();
+            steps.later()
+                    .removeIf(stored -> stored.run().bytes() * RUNS_SEARCHED_FIRST_FOR_SIZE >= bytes
+                            && steps.first().add(stored));
+        }
+        return steps;
     }
 
     private RunLives lives() {
@@ -107,7 +142,7 @@ final class CandidateFinder {
     }
 
     private RunFilters filters() {
-        return new RunFilters(view.readers(), view.state().paths(), index.id());
+        return new RunFilters(view.readers(), view.state().paths(), index.spec());
     }
 
     /** The addresses of the last writes that the tail has, with their keys, in key order. */
@@ -122,15 +157,9 @@ final class CandidateFinder {
 
     /** A key that is left has no write in the tail, or its last one has moved to another file and superseded the rest. */
     List<StoredRun> runs() {
-        TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
-        RunLives lives = lives();
-        List<StoredRun> current = index.coverage().runs().values().stream()
-                .filter(run -> lives.spans(index, run, view.instant()))
-                .toList();
-        List<StoredRun> runs = current.stream()
-                .filter(run -> !(askedTail && tailed.holds(index, run)))
-                .toList();
-        int spared = current.size() - runs.size();
+        SearchedRuns searched = SearchedRuns.of(view, index, askedTail);
+        List<StoredRun> runs = searched.runs();
+        int spared = searched.spared();
         if (spared > 0) {
             // The tail is in memory, so it counts as a read only where it is all of the index.
             trace.readIndex(
@@ -140,6 +169,9 @@ final class CandidateFinder {
     }
 
     List<DataFile> debt() {
+        if (index.coverage().debt().isEmpty()) {
+            return List.of();
+        }
         TailedRuns tailed = new TailedRuns(view.state(), view.readers().cache());
         return index.coverage().debt().stream()
                 .map(view::file)
@@ -157,6 +189,9 @@ final class CandidateFinder {
         WriteOrder settled = WriteOrder.endOf(TableView.settledInstant(view.state()));
         List<@Nullable TailHit> hits = new ArrayList<>();
         keys.ranges().forEach(key -> hits.add(search.last(key.from(), settled)));
+        if (Collections.frequency(hits, null) == hits.size()) {
+            return keys;
+        }
         search.confirm(hits.stream().filter(Objects::nonNull).toList());
         List<KeyRange> left = new ArrayList<>();
         for (int i = 0; i < hits.size(); i++) {
@@ -188,13 +223,10 @@ final class CandidateFinder {
         return true;
     }
 
-    private long search(StoredRun stored, AddressWindow window) {
-        Layout layout = index.spec().layout();
-        List<KeyRange> ranges = layout == Layout.HASH
-                ? filters().passing(stored, remaining.ranges())
-                : index.spec().entryRanges(remaining.ranges());
-        long reads = ranges.isEmpty() ? 0 : view.readers().runs().find(layout, stored.run(), ranges, window);
-        trace.readRun(stored, reads);
+    private long search(RunProbe probe, AddressWindow window) {
+        long reads =
+                view.readers().runs().find(index.spec().layout(), probe.stored().run(), probe.ranges(), window);
+        trace.readRun(probe.stored(), reads);
         return reads;
     }
 

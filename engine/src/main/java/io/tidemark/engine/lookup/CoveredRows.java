@@ -6,16 +6,13 @@ import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.run.EntryDecoder;
-import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Turns entries into live rows with no read of a data file. An entry has the record key that the rule of liveness may ask for. */
 final class CoveredRows {
@@ -30,25 +27,23 @@ final class CoveredRows {
 
     private final List<Column> keyColumns;
 
-    CoveredRows(TableView view, IndexSpec index, List<Column> wanted) {
+    CoveredRows(TableView view, AskedColumns asked) {
         this.view = view;
         this.keyColumns = view.state().schema().keyColumns();
-        this.wantedColumns = wanted.size();
-        this.decoder = new EntryDecoder(
-                index, Stream.concat(wanted.stream(), keyColumns.stream()).toList());
-    }
-
-    static boolean possible(IndexSpec index, Schema schema, List<Column> wanted) {
-        return index.holds(wanted) && index.holds(schema.keyColumns());
+        this.wantedColumns = asked.columns().size();
+        this.decoder = Objects.requireNonNull(asked.decoder());
     }
 
     /** The live ones, in the same order. Their files must be in the table. */
     Iterator<Row> of(List<Entry> entries) {
-        long[] addresses = entries.stream().mapToLong(Entry::address).sorted().toArray();
+        long[] addresses = new long[entries.size()];
+        Arrays.setAll(addresses, i -> entries.get(i).address());
+        Arrays.sort(addresses);
         long[] fileIds = distinctFiles(addresses);
-        List<DataFile> files = Arrays.stream(fileIds)
-                .mapToObj(id -> Objects.requireNonNull(view.file(id)))
-                .toList();
+        List<DataFile> files = new ArrayList<>(fileIds.length);
+        for (long id : fileIds) {
+            files.add(Objects.requireNonNull(view.file(id)));
+        }
         List<FileCheck> checks = view.liveness().check(files, addresses);
 
         List<Suspect> left = new ArrayList<>(entries.size());
@@ -84,6 +79,7 @@ final class CoveredRows {
     private List<Object[]> decodeAndOffer(List<Suspect> rows) {
         List<Object[]> values = new ArrayList<>(rows.size());
         List<Suspect> keyed = new ArrayList<>();
+        List<FileCheck> checks = new ArrayList<>();
         KeyBuffer keys = new KeyBuffer();
         for (Suspect row : rows) {
             boolean needsKey = row.check().needsKey(row.position());
@@ -91,6 +87,7 @@ final class CoveredRows {
             values.add(decoded);
             if (needsKey) {
                 keyed.add(row);
+                checks.add(row.check());
                 for (int column = 0; column < keyColumns.size(); column++) {
                     keys.put(
                             keyColumns.get(column).type(),
@@ -100,11 +97,7 @@ final class CoveredRows {
                 keys.endKey();
             }
         }
-        view.liveness()
-                .offer(
-                        keyed.stream().map(Suspect::check).toList(),
-                        i -> keyed.get(i).position(),
-                        keys.batch());
+        view.liveness().offer(checks, i -> keyed.get(i).position(), keys.batch());
         return values;
     }
 

@@ -35,7 +35,7 @@ final class DebtScan {
     /** As from a run, the positions for a hash index are only candidates. */
     void find(DataFile file, IntConsumer positions) {
         if (index.layout() != Layout.HASH || index.terms().ofElements() || file.rows() > MAX_ROWS_TO_KEEP) {
-            new DebtEntries(readers, index.terms(), List.of()).forEach(file, (position, bytes, start, end) -> {
+            new FileEntries(readers, index.terms(), List.of()).forEach(file.source(), (position, bytes, start, end) -> {
                 if (ranges.contains(bytes, start, end)) {
                     positions.accept(position);
                 }

@@ -34,6 +34,10 @@ final class EntryWindow {
         this.capacityBytes = capacityBytes;
     }
 
+    long capacityBytes() {
+        return capacityBytes;
+    }
+
     boolean descending() {
         return descending;
     }
@@ -49,14 +53,10 @@ final class EntryWindow {
 
     /** The parts of sorted, disjoint ranges that can have entries for it. */
     List<KeyRange> clip(List<KeyRange> ranges) {
-        Entry low = descending ? ceiling : after;
-        Entry high = descending ? after : ceiling;
-        byte[] from = low == null ? new byte[0] : low.address() == Address.AFTER_ALL ? successor(low.key()) : low.key();
-        byte[] to = high == null ? null : high.address() == Address.BEFORE_ALL ? high.key() : successor(high.key());
-        int first =
-                Search.first(0, ranges.size(), i -> below(from, ranges.get(i).to()));
-        int end = Search.first(first, ranges.size(), i -> !below(ranges.get(i).from(), to));
-        List<KeyRange> inside = new ArrayList<>(ranges.subList(first, end));
+        KeyRange own = keys();
+        byte[] from = own.from();
+        byte[] to = own.to();
+        List<KeyRange> inside = new ArrayList<>(touching(ranges, own));
         if (!inside.isEmpty() && below(inside.getFirst().from(), from)) {
             inside.set(0, new KeyRange(from, inside.getFirst().to()));
         }
@@ -64,6 +64,27 @@ final class EntryWindow {
             inside.set(inside.size() - 1, new KeyRange(inside.getLast().from(), to));
         }
         return inside;
+    }
+
+    /** The same ranges, but whole. */
+    List<KeyRange> touching(List<KeyRange> ranges) {
+        return touching(ranges, keys());
+    }
+
+    private static List<KeyRange> touching(List<KeyRange> ranges, KeyRange own) {
+        int first = Search.first(
+                0, ranges.size(), i -> below(own.from(), ranges.get(i).to()));
+        return ranges.subList(
+                first,
+                Search.first(first, ranges.size(), i -> !below(ranges.get(i).from(), own.to())));
+    }
+
+    private KeyRange keys() {
+        Entry low = descending ? ceiling : after;
+        Entry high = descending ? after : ceiling;
+        byte[] from = low == null ? new byte[0] : low.address() == Address.AFTER_ALL ? successor(low.key()) : low.key();
+        byte[] to = high == null ? null : high.address() == Address.BEFORE_ALL ? high.key() : successor(high.key());
+        return new KeyRange(from, to);
     }
 
     /** Whether one of those rows of that file could belong here with that key. */

@@ -36,10 +36,12 @@ public record KeyRanges(List<KeyRange> ranges) {
                     + index.terms().texts() + ", or create a sorted index.");
         }
         List<KeyRange> ranges = switch (condition) {
-            case Condition.In in ->
-                in.values().stream()
-                        .flatMap(value -> encoder.leading(terms.applyTo(value)).stream())
-                        .toList();
+            case Condition.In in -> {
+                List<KeyRange> each = new ArrayList<>();
+                in.values()
+                        .forEach(value -> encoder.leading(terms.applyTo(value)).ifPresent(each::add));
+                yield each;
+            }
             case Condition.Prefix prefix -> List.of(encoder.prefix(terms.applyTo(prefix.leading())));
             case Condition.Range range ->
                 List.of(encoder.range(
@@ -53,9 +55,12 @@ public record KeyRanges(List<KeyRange> ranges) {
 
     /** Whether each range is one key, its {@code from}. */
     public boolean allExact() {
-        return ranges.stream()
-                .allMatch(range ->
-                        Arrays.equals(range.to(), KeyRange.exactly(range.from()).to()));
+        for (KeyRange range : ranges) {
+            if (!Arrays.equals(range.to(), KeyRange.exactly(range.from()).to())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean oneKey() {

@@ -18,7 +18,7 @@ final class OrderedLookup implements ReadAhead.Reads {
     /** A small run size in the settings gives small windows too, so that tests with few rows meet many. */
     private static final int WINDOW_BYTES_PER_SMALL_RUN_ROW = 16;
 
-    private static final int FIRST_BLOCKS = 32;
+    static final int FIRST_BLOCKS = 32;
     private static final int ROWS_PER_BLOCK = 256;
     private static final int BLOCKS_OF_A_WINDOW = 1024;
     private static final int MOST_BLOCKS = 4096;

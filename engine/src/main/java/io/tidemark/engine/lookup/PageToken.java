@@ -13,19 +13,25 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the next page starts.
  *
  * @param query notices a token that is brought to another table, index or condition
- * @param history the instant's {@link SnapshotIds#fingerprintAt fingerprint}, or {@link #ANY_HISTORY}
+ * @param history gives the instant's {@link SnapshotIds#fingerprintAt fingerprint}, or {@link #ANY_HISTORY}
  * @param lastKey of the last row's entry, or null if the rows come in address order
  * @param keyLeftOut it was too long for a token, so it must be read from the row
  */
 @SuppressWarnings("ArrayRecordComponent")
 record PageToken(
-        long instant, long history, long lastAddress, int query, byte @Nullable [] lastKey, boolean keyLeftOut) {
+        long instant,
+        LongSupplier history,
+        long lastAddress,
+        int query,
+        byte @Nullable [] lastKey,
+        boolean keyLeftOut) {
     private static final Envelope BY_ADDRESS = new Envelope("TMKP", 1);
     private static final Envelope BY_ENTRY = new Envelope("TMKP", 2);
     private static final Envelope BY_ENTRY_OF_ROW = new Envelope("TMKP", 3);
@@ -38,7 +44,8 @@ record PageToken(
     private static final int BYTES = 2 * Long.BYTES + Integer.BYTES;
 
     static PageToken first(TableState state, long instant, int query, boolean inIndexOrder) {
-        long history = SnapshotIds.fingerprintAt(state, instant);
+        // Most answers have one page, and never need it.
+        LongSupplier history = () -> SnapshotIds.fingerprintAt(state, instant);
         return new PageToken(instant, history, Address.BEFORE_ALL, query, inIndexOrder ? new byte[0] : null, false);
     }
 
@@ -55,7 +62,7 @@ record PageToken(
             body.get(key);
             return new PageToken(
                     instant,
-                    history,
+                    () -> history,
                     lastAddress,
                     query,
                     version.equals(BY_ADDRESS) ? null : key,
@@ -65,8 +72,8 @@ record PageToken(
         }
     }
 
-    void checkReadableIn(TableState state) {
-        state.checkReadable(instant);
+    void checkHistory(TableState state) {
+        long history = this.history.getAsLong();
         if (history != ANY_HISTORY && history != SnapshotIds.fingerprintAt(state, instant)) {
             throw ErrorCode.EXPIRED.error("Cannot go on at instant " + instant + ": table '" + state.name()
                     + "' was restored from a backup since the first page. Read it from the start.");
@@ -100,6 +107,7 @@ record PageToken(
     }
 
     String text() {
+        long history = this.history.getAsLong();
         boolean tooLong = keyLeftOut || (lastKey != null && lastKey.length > MOST_KEY_BYTES);
         Envelope withKey = history == ANY_HISTORY ? BY_ENTRY : BY_ENTRY_IN_HISTORY;
         Envelope version = lastKey == null ? BY_ADDRESS : tooLong ? BY_ENTRY_OF_ROW : withKey;

@@ -10,7 +10,7 @@ import java.util.List;
 public record Probe(Index index, Condition condition) {
     /** Whether a lookup of these columns reads no data file. */
     public boolean covers(Schema schema, List<Column> columns) {
-        return index.spec().covering() && CoveredRows.possible(index.spec(), schema, columns);
+        return index.spec().covering() && AskedColumns.isCovered(index.spec(), schema, columns);
     }
 
     /** For a lookup on a later state, in which the index's name may be another's. */

@@ -4,15 +4,18 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.JobCosts;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.timeline.state.StoredRun;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,15 +24,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bloom filters of the smaller runs of one hash index, in the cache. A table gains such runs with age, and a key is in
+ * Bloom filters of the smaller runs of one index, in the cache. A table gains such runs with age, and a key is in
  * few of them. A filter is made once lookups have spent about as much on its run as making it will, so an index that is
  * seldom asked pays nothing.
  */
-record RunFilters(Readers readers, TablePaths table, long index) {
+record RunFilters(Readers readers, TablePaths table, IndexSpec index) {
     private static final Logger LOG = LoggerFactory.getLogger(RunFilters.class);
     /** A probe reads a block of 2,048 entries, but its request costs as much as reading this many in a row. */
     private static final int ENTRIES_PER_PROBE = 32_768;
 
+    private static final int SORTED_ENTRIES_PER_PROBE = 4096;
     private static final int LEAST_PROBES = 4;
     private static final int ENTRIES_OF_A_SMALL_RUN = 1 << 20;
 
@@ -43,18 +47,28 @@ record RunFilters(Readers readers, TablePaths table, long index) {
     private record Entry(AtomicLong probesLeft, @Nullable HashFilter filter) {}
 
     boolean has(StoredRun stored) {
-        return readers.cache().ifPresent(new Key(table, index, stored.id())) instanceof Entry entry
-                && entry.filter() != null;
+        return readers.cache().ifPresent(keyOf(stored)) instanceof Entry entry && entry.filter() != null;
     }
 
-    /** Those of the keys that the run may have. */
+    /** Makes the filter now, if it has room and nobody has begun to. */
+    void prepare(StoredRun stored) {
+        AtomicLong probesLeft = entryOf(stored).probesLeft();
+        if (probesLeft.getAndSet(Long.MAX_VALUE) < Integer.MAX_VALUE) {
+            make(keyOf(stored), stored.run(), probesLeft);
+        }
+    }
+
+    /** Those of the {@linkplain IndexSpec#entryRanges entries} of exact keys that the run may have. */
     List<KeyRange> passing(StoredRun stored, List<KeyRange> keys) {
-        Key key = new Key(table, index, stored.id());
-        Entry entry = readers.cache().get(key, () -> new Entry(new AtomicLong(price(stored.run())), null), _ -> 0);
+        Entry entry = entryOf(stored);
         if (entry.filter() instanceof HashFilter filter) {
-            return keys.stream()
-                    .filter(one -> filter.mayContain(KeyHash.of(one.from())))
-                    .toList();
+            List<KeyRange> passing = new ArrayList<>();
+            for (KeyRange key : keys) {
+                if (filter.mayContain(KeyHash.of(key.from()))) {
+                    passing.add(key);
+                }
+            }
+            return passing;
         }
         if (entry.probesLeft().addAndGet(-keys.size()) <= 0) {
             // A cold server wants them all at once, and has no CPU to spare. But new small runs must not wait for a
@@ -66,7 +80,7 @@ record RunFilters(Readers readers, TablePaths table, long index) {
                 entry.probesLeft().set(Long.MAX_VALUE);
                 readers.scheduler().after(Duration.ZERO, () -> {
                     try {
-                        JobCosts.of("MakeFilters", () -> make(key, stored.run(), entry.probesLeft()));
+                        JobCosts.of("MakeFilters", () -> make(keyOf(stored), stored.run(), entry.probesLeft()));
                     } finally {
                         making.set(false);
                     }
@@ -76,10 +90,21 @@ record RunFilters(Readers readers, TablePaths table, long index) {
         return keys;
     }
 
+    private Key keyOf(StoredRun stored) {
+        return new Key(table, index.id(), stored.id());
+    }
+
+    private Entry entryOf(StoredRun stored) {
+        return readers.cache().get(keyOf(stored), () -> new Entry(new AtomicLong(price(stored.run())), null), _ -> 0);
+    }
+
     private long price(Run run) {
         long entries = entries(run);
         boolean fits = HashFilter.bytesFor(entries) <= readers.cache().budgetBytes() / SHARE_OF_CACHE;
-        return fits ? LEAST_PROBES + entries / ENTRIES_PER_PROBE : Long.MAX_VALUE;
+        return fits
+                ? LEAST_PROBES
+                        + entries / (index.layout() == Layout.HASH ? ENTRIES_PER_PROBE : SORTED_ENTRIES_PER_PROBE)
+                : Long.MAX_VALUE;
     }
 
     private HashFilter make(Key key, Run run, AtomicLong probesLeft) {
@@ -87,8 +112,17 @@ record RunFilters(Readers readers, TablePaths table, long index) {
         Run whole = new Run(new long[run.fileIds().length], run.fileRows(), run.shards());
         HashFilter filter = new HashFilter(entries(run), KeyHash.BITS);
         try {
-            readers.runs().scan(Layout.HASH, whole, (hash, _, _) -> filter.add(hash));
-            readers.cache().put(key, new Entry(probesLeft, filter), filter.memoryBytes());
+            if (index.covering()) {
+                readers.runs()
+                        .findKeys(
+                                whole,
+                                List.of(KeyRange.startingWith(new byte[0])),
+                                (bytes, start, end, _, _) ->
+                                        filter.add(KeyHash.of(bytes, start, CoveringKeys.endOfKey(bytes, start, end))));
+            } else {
+                readers.runs().scan(index.layout(), whole, (hash, _, _) -> filter.add(hash));
+            }
+            readers.cache().putExpected(key, new Entry(probesLeft, filter), filter.memoryBytes());
         } catch (TidemarkException e) {
             LOG.debug("Cannot make a filter of run {}; lookups read the run, and report their own errors", key, e);
             probesLeft.set(price(run));

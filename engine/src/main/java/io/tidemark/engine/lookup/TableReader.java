@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
@@ -16,8 +15,6 @@ import io.tidemark.engine.verify.Verifier;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.FieldPaths;
-import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.state.DataFile;
@@ -28,7 +25,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -54,16 +50,20 @@ public final class TableReader {
             IndexSpec index,
             KeyRanges ranges,
             PageToken start,
-            List<Column> columns,
+            AskedColumns asked,
             LongPredicate files,
             boolean takenWhole,
             boolean descending) {
+        List<Column> columns() {
+            return asked.columns();
+        }
+
         FirstMatches firstMatches() {
-            return new FirstMatches(index, ranges, descending, columns);
+            return new FirstMatches(index, ranges, descending, columns());
         }
 
         boolean needsNoValues() {
-            return columns.isEmpty() && index.layout() == Layout.SORTED;
+            return columns().isEmpty() && index.layout() == Layout.SORTED;
         }
     }
 
@@ -75,6 +75,9 @@ public final class TableReader {
     private final TableViews views;
     private final TimeUnits timeUnits;
     private final CacheWarmer warmth;
+    private final BusyIndexes busy;
+    private final PartFeed parts;
+    private final RunLoader runs;
     private final PageMaps maps;
     private final HeavyDebt heavyDebt;
     private final long smallRunRows;
@@ -101,6 +104,9 @@ public final class TableReader {
         this.untouched = new UntouchedRows(readers, source, mostKeysFetched);
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.smallRunRows = context.settings().smallRunRows();
+        this.busy = new BusyIndexes(context.scheduler(), smallRunRows);
+        this.parts = new PartFeed(readers, source, views, busy);
+        this.runs = new RunLoader(readers, source, busy, smallRunRows);
     }
 
     /**
@@ -207,7 +213,7 @@ public final class TableReader {
     public Answer scan(ReadOptions options) {
         TableState state = options.namedInstant() instanceof Long instant ? source.including(instant) : source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
-        List<Column> columns = columns(state, options);
+        List<Column> columns = AskedColumns.columns(state, options);
         timeUnits.checkRead(state, start.instant(), columns.stream());
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = (now, after, room) -> scanned(now, after, columns, options.limit(), room, trace);
@@ -238,7 +244,10 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
-        Answer answer = begin(indexName, condition, files, options, this::checkUnits);
+        Answer answer = begin(indexName, condition, files, options, (state, question) -> {
+            checkUnits(state, question);
+            noteDemand(state, question);
+        });
         if (!options.maxLag().isZero() && options.at() == null && options.after() == null) {
             try {
                 var unused = answer.hasNext();
@@ -251,6 +260,14 @@ public final class TableReader {
             }
         }
         return answer;
+    }
+
+    private void noteDemand(TableState state, Question question) {
+        if (busy.note(question.index().id(), question.ranges().ranges().size())
+                && !context.store().distance().near()) {
+            parts.keepRunning();
+            runs.keepUpWith(state);
+        }
     }
 
     private void checkUnits(TableState state, Question question) {
@@ -353,7 +370,7 @@ public final class TableReader {
             ReadOptions options) {
         IndexSpec index = ready(state.index(indexName)).spec();
         KeyRanges ranges = KeyRanges.of(condition.apply(index.terms().values()), indexName, index);
-        List<Column> columns = columns(state, options);
+        AskedColumns asked = AskedColumns.of(state, index, options, readers.cache());
         if (options.order().ofIndex() && index.layout() == Layout.HASH) {
             throw ErrorCode.INVALID.error(
                     "Cannot give rows in the order of the hash index '" + indexName + "'. Create a sorted index.");
@@ -362,13 +379,12 @@ public final class TableReader {
                 || (options.order() == ReadOptions.Order.CHEAPEST
                         && index.covering()
                         && !ranges.mayRepeatRowsOf(index)
-                        && CoveredRows.possible(index, state.schema(), columns));
+                        && asked.covered());
         boolean descending = options.order() == ReadOptions.Order.DESCENDING;
         int query = Objects.hash(state.id(), index.id(), ranges.fingerprint());
         PageToken start = start(
                 state, heavyDebt.avoidedBy(options, state, index.id()), descending ? ~query : query, inIndexOrder);
-        return new Question(
-                index, ranges, start, columns, files == null ? _ -> true : files, files != null, descending);
+        return new Question(index, ranges, start, asked, files == null ? _ -> true : files, files != null, descending);
     }
 
     private Iterator<Row> rows(
@@ -389,7 +405,7 @@ public final class TableReader {
         }
         if (index.covering()
                 && !question.takenWhole()
-                && CoveredRows.possible(index, view.state().schema(), question.columns())
+                && question.asked().covered()
                 && coveredByAddress(question, view, after, limit, trace) instanceof Iterator<Row> covered) {
             return covered;
         }
@@ -459,15 +475,17 @@ public final class TableReader {
             ReadTrace trace) {
         Index index = ready(view.state().index(question.index().id()));
         boolean covered = !question.ranges().mayRepeatRowsOf(index.spec())
-                && CoveredRows.possible(index.spec(), view.state().schema(), question.columns());
+                && question.asked().covered();
         if (covered) {
             trace.note(() -> "The index has all the columns, so no row is fetched");
         }
+        Function<List<Entry>, Iterator<Row>> liveRows = covered
+                ? new CoveredRows(view, question.asked())::of
+                : fetchingEntries(view, question, fetches, room, trace);
+        EntryFinder finder = new EntryFinder(view, index, question.ranges(), question.files(), trace);
         OrderedLookup lookup = new OrderedLookup(
-                new EntryFinder(view, index, question.ranges(), question.files(), trace),
-                covered
-                        ? new CoveredRows(view, index.spec(), question.columns())::of
-                        : fetchingEntries(view, question, fetches, room, trace),
+                covered ? finder.judgingBy(liveRows) : finder,
+                liveRows,
                 covered ? Batches.withNoFetch(limit) : Batches.toFetch(view, limit),
                 trace,
                 after,
@@ -482,7 +500,7 @@ public final class TableReader {
         Index index = ready(view.state().index(question.index().id()));
         OrderedLookup lookup = new OrderedLookup(
                 new EntryFinder(view, index, question.ranges(), question.files(), trace),
-                new CoveredRows(view, index.spec(), question.columns())::withoutKeys,
+                new CoveredRows(view, question.asked())::withoutKeys,
                 Batches.withNoFetch(limit),
                 trace,
                 new Entry(new byte[0], Address.BEFORE_ALL),
@@ -543,24 +561,10 @@ public final class TableReader {
             throw ErrorCode.INVALID.error(
                     "Invalid \"after\": it continues another table, index, condition, order or instant. Repeat the first request with it.");
         }
-        start.checkReadableIn(state);
+        state.checkReadable(start.instant());
+        if (options.after() != null) {
+            start.checkHistory(state);
+        }
         return start;
-    }
-
-    private static List<Column> columns(TableState state, ReadOptions options) {
-        Schema schema = state.schema();
-        List<String> names = options.columns();
-        if (options.addresses()) {
-            return List.of();
-        }
-        if (names == null) {
-            return schema.columns();
-        }
-        List<Column> columns =
-                names.stream().map(name -> FieldPaths.readable(schema, name)).toList();
-        // Workers fetch some of the rows.
-        columns.forEach(column -> Optional.ofNullable(column.path())
-                .ifPresent(path -> FeatureLevel.checkAllows(state.header().level(), path)));
-        return columns;
     }
 }

@@ -7,7 +7,9 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
+import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.RollingTail;
 import io.tidemark.format.tail.TailBudget;
 import io.tidemark.format.tail.TailLoader;
@@ -104,6 +106,10 @@ final class TableViews {
                 state = recovery.after(damage, state, instant);
             }
         }
+    }
+
+    void expect(KeysRef keys, KeySetReader reader) {
+        tailLoader.expect(keys, reader);
     }
 
     /** Begins to read the keys of these commits. */

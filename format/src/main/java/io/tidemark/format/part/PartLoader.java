@@ -11,6 +11,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.run.ShardReader;
 import io.tidemark.format.run.UnsortedShard;
+import io.tidemark.format.tail.ComingPart;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a token into a part, from stored bytes alone. */
@@ -28,6 +30,7 @@ public final class PartLoader {
     private final ParquetFiles parquet;
     private final BiConsumer<KeysRef, byte[]> keySets;
     private final BiConsumer<Slice, byte[]> unsortedShards;
+    private Consumer<ComingPart> loaded = part -> {};
 
     public PartLoader(ObjectStore store, Scheduler scheduler, ParquetFiles parquet) {
         this(store, scheduler, parquet, (keys, bytes) -> {}, (slice, bytes) -> {});
@@ -50,6 +53,11 @@ public final class PartLoader {
         this.parquet = parquet;
     }
 
+    public PartLoader showingPartsTo(Consumer<ComingPart> audience) {
+        loaded = audience;
+        return this;
+    }
+
     /** Throws {@code invalid} for a token that no writer of this table made, and {@code refused} if the upload is gone. */
     public Part load(TableSpec table, PartToken token) {
         if (!token.tableId().equals(table.id())) {
@@ -65,7 +73,8 @@ public final class PartLoader {
             CompletableFuture<ParquetSource> footer = token.dataSize() == 0
                     ? null
                     : scheduler.fork(() -> parquet.inspectOwn(token.dataLocation(), token.dataSize()));
-            Sidecar sidecar = Sidecar.decode(store.get(token.sidecarLocation()), token.sidecarLocation());
+            byte[] bytes = store.get(token.sidecarLocation());
+            Sidecar sidecar = Sidecar.decode(bytes, token.sidecarLocation());
             if (sidecar.dataSize() != token.dataSize()) {
                 throw ErrorCode.INVALID.error("Invalid part '" + token + "': it does not match the stored upload");
             }
@@ -84,6 +93,7 @@ public final class PartLoader {
                     unsortedShards.accept(shards.get(0).slice(), Objects.requireNonNull(section));
                 }
             });
+            loaded.accept(new ComingPart(part, token.sidecarLocation(), bytes));
             return part;
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(

@@ -9,6 +9,7 @@ import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -48,7 +49,12 @@ public record IndexSpec(
 
     /** Whether this index's keys are byte for byte those that commits carry. */
     public boolean encodesKeyOf(Schema schema) {
-        return terms().encode(schema.key());
+        List<Column> values = terms().values();
+        boolean same = values.size() == schema.key().size();
+        for (int i = 0; same && i < values.size(); i++) {
+            same = values.get(i).id() == schema.key().get(i);
+        }
+        return same;
     }
 
     public boolean covering() {
@@ -76,7 +82,12 @@ public record IndexSpec(
 
     /** What to look for in the runs, to find the entries of these keys. */
     public List<KeyRange> entryRanges(List<KeyRange> keys) {
-        return covering() ? keys.stream().map(CoveringKeys::entriesIn).toList() : keys;
+        if (!covering()) {
+            return keys;
+        }
+        List<KeyRange> entries = new ArrayList<>(keys);
+        entries.replaceAll(CoveringKeys::entriesIn);
+        return entries;
     }
 
     /** Where among the {@link #entryColumns} its exact value is, or -1. */

@@ -1,6 +1,7 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.ObjectPool;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
@@ -10,7 +11,9 @@ import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds entries in runs. Entries of dropped files are left out, and consumers are called on the caller's thread. */
@@ -54,7 +57,11 @@ public final class RunReader {
     }
 
     /** Neighbouring blocks that one request reads. */
-    private record Stretch(ShardReader shard, int from, int to) {}
+    private record Stretch(ShardReader shard, int from, int to) {
+        ChunkKey key() {
+            return new ChunkKey(shard.slice(), shard.directory().checksum(), from, to);
+        }
+    }
 
     private record ChunkKey(Slice origin, int checksum, int from, int to) implements CacheKey {}
 
@@ -67,6 +74,11 @@ public final class RunReader {
     // Longer reads are scans, which would push the blocks of point lookups out of the cache.
     private static final int MAX_CACHED_READ_BYTES = 128 << 10;
     private static final int CACHE_STARTS_FROM_FILES = 1024;
+
+    /** Decoding a block for one key costs about a quarter of decoding all of it. */
+    private static final int MOST_SPANS_DECODED_APART = 3;
+
+    private static final ObjectPool<Layout, Block> SPARE_BLOCKS = new ObjectPool<>();
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -150,6 +162,13 @@ public final class RunReader {
         ShardReader.open(store, cache, limits, layout, shard.address());
     }
 
+    /** Puts all of a shard into the cache, for lookups that are about to come. */
+    public void loadWhole(Layout layout, Shard shard) {
+        ShardReader whole =
+                ShardReader.open(store, cache, limits, layout, shard.address()).withBlocks(store, scheduler);
+        cache.putExpected(shard.address(), whole, whole.memoryBytes());
+    }
+
     private int visit(Layout layout, Run run, List<Span> spans, boolean backwards, Wanted wanted, Visitor visitor) {
         List<Shard> shards = new ArrayList<>();
         for (Shard shard : run.shards()) {
@@ -161,10 +180,9 @@ public final class RunReader {
         Walk walk = new Walk(layout, run, spans, wanted, visitor);
         for (List<Shard> someShards : batches(shards, backwards)) {
             List<Stretch> stretches = new ArrayList<>();
-            scheduler
-                    .map(
+            loadMissing(
                             someShards,
-                            PARALLEL_READS,
+                            shard -> cache.ifPresent(shard.address()),
                             shard -> ShardReader.open(store, cache, limits, layout, shard.address()))
                     .forEach(shard -> plan(shard, spans, stretches));
             for (List<Stretch> planned : batches(stretches, backwards)) {
@@ -172,16 +190,34 @@ public final class RunReader {
                         .map(walk::narrowed)
                         .filter(stretch -> stretch.from() < stretch.to())
                         .toList();
-                int parallelism =
-                        some.stream().allMatch(stretch -> stretch.shard().inMemory()) ? 1 : PARALLEL_READS;
-                List<ShardReader.Chunk> chunks = scheduler.map(some, parallelism, this::read);
+                List<ShardReader.Chunk> chunks = loadMissing(some, this::cached, this::read);
                 for (int i = 0; i < some.size(); i++) {
                     int next = backwards ? some.size() - 1 - i : i;
                     walk.through(some.get(next), chunks.get(next), backwards);
                 }
             }
         }
+        SPARE_BLOCKS.giveBack(layout, walk.block);
         return walk.blocks;
+    }
+
+    /** What is at hand is not worth a thread. */
+    private <A, B> List<B> loadMissing(List<A> wanted, Function<A, @Nullable B> atHand, Function<A, B> load) {
+        List<@Nullable B> found = new ArrayList<>(wanted.size());
+        List<A> missing = new ArrayList<>();
+        for (A one : wanted) {
+            B value = atHand.apply(one);
+            found.add(value);
+            if (value == null) {
+                missing.add(one);
+            }
+        }
+        Iterator<B> loaded = missing.isEmpty()
+                ? Collections.emptyIterator()
+                : scheduler.<A, B>map(missing, PARALLEL_READS, load).iterator();
+        List<B> all = new ArrayList<>(wanted.size());
+        found.forEach(value -> all.add(value != null ? value : loaded.next()));
+        return all;
     }
 
     private static <T> List<List<T>> batches(List<T> items, boolean lastFirst) {
@@ -226,6 +262,10 @@ public final class RunReader {
         }
     }
 
+    private ShardReader.@Nullable Chunk cached(Stretch stretch) {
+        return stretch.shard().inMemory() ? read(stretch) : cache.ifPresent(stretch.key());
+    }
+
     private ShardReader.Chunk read(Stretch stretch) {
         ShardReader shard = stretch.shard();
         Directory directory = shard.directory();
@@ -233,9 +273,8 @@ public final class RunReader {
                 || directory.start(stretch.to()) - directory.start(stretch.from()) > MAX_CACHED_READ_BYTES) {
             return shard.read(store, stretch.from(), stretch.to());
         }
-        ChunkKey key = new ChunkKey(shard.slice(), directory.checksum(), stretch.from(), stretch.to());
         return cache.get(
-                key,
+                stretch.key(),
                 () -> shard.readExcerpt(store, scheduler, stretch.from(), stretch.to()),
                 chunk -> chunk.bytes().length);
     }
@@ -255,7 +294,7 @@ public final class RunReader {
             this.run = run;
             this.spans = spans;
             this.visitor = visitor;
-            this.block = Block.of(layout);
+            this.block = SPARE_BLOCKS.take(layout, () -> Block.of(layout));
         }
 
         /** The stretch less the unwanted blocks at its ends. */
@@ -303,13 +342,18 @@ public final class RunReader {
                         first, spans.size(), span -> spans.get(span).from().compareTo(ceiling) > 0);
                 if (first < end && mayBeWanted(shard.directory(), index)) {
                     blocks++;
-                    shard.decode(
-                            chunk,
-                            index,
-                            block,
-                            spans.get(first).from(),
-                            spans.get(end - 1).to());
-                    spans.subList(first, end).forEach(span -> report(span, shard));
+                    int step = end - first <= MOST_SPANS_DECODED_APART && shard.decodesInPart(chunk, index)
+                            ? 1
+                            : end - first;
+                    for (int next = first; next < end; next += step) {
+                        shard.decode(
+                                chunk,
+                                index,
+                                block,
+                                spans.get(next).from(),
+                                spans.get(next + step - 1).to());
+                        spans.subList(next, next + step).forEach(span -> report(span, shard));
+                    }
                 }
             }
         }

@@ -7,12 +7,17 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the blocks of one shard. It holds the directory, and all the bytes of a small shard. */
 public final class ShardReader {
     /** Checked blocks, {@code from} up to {@code to}; shard offset {@code x} is at {@code bytes[x - offset]}. */
     record Chunk(byte[] bytes, int offset, int from, int to) {}
+
+    private static final int READ_BYTES = 4 << 20;
+    private static final int PARALLEL_READS = 8;
 
     private final Slice slice;
     private final Directory directory;
@@ -110,7 +115,22 @@ public final class ShardReader {
         return whole != null ? this : new ShardReader(slice, directory.narrowed(from, to), null);
     }
 
-    private long memoryBytes() {
+    ShardReader withBlocks(ObjectStore store, Scheduler scheduler) {
+        if (whole != null) {
+            return this;
+        }
+        byte[] bytes = new byte[bytesOf(0, directory.blocks())];
+        List<Integer> starts = IntStream.iterate(0, start -> start < bytes.length, start -> start + READ_BYTES)
+                .boxed()
+                .toList();
+        scheduler.map(starts, PARALLEL_READS, start -> {
+            store.read(slice.slice(start, Math.min(READ_BYTES, bytes.length - start)), null, bytes, start);
+            return start;
+        });
+        return new ShardReader(slice, directory, bytes);
+    }
+
+    long memoryBytes() {
         return directory.length() + (whole == null ? 0 : whole.bytes().length);
     }
 
@@ -183,6 +203,13 @@ public final class ShardReader {
         } catch (RuntimeException e) {
             throw new DamagedObjectException(slice.location(), "block " + block + " is malformed", e);
         }
+    }
+
+    /** Whether {@link #decode} is much quicker for one key than for all. */
+    boolean decodesInPart(Chunk chunk, int block) {
+        return directory.layout() == Layout.HASH
+                || (bytesOf(block, block + 1) >= Long.BYTES
+                        && SortedBlock.isByField(chunk.bytes(), directory.start(block) - chunk.offset()));
     }
 
     DamagedObjectException noSuchRow(long ordinal) {

@@ -3,6 +3,7 @@ package io.tidemark.format.schema;
 import io.tidemark.core.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.stream.Collectors;
 
 /**
@@ -29,11 +30,18 @@ public record Schema(List<Column> columns, List<Integer> key, int reservedIds) {
     }
 
     public List<Column> keyColumns() {
-        return key.stream().map(this::column).toList();
+        return key.size() == 1
+                ? List.of(column(key.get(0)))
+                : key.stream().map(this::column).toList();
     }
 
     public Column column(int id) {
-        return columns.stream().filter(column -> column.id() == id).findFirst().orElseThrow();
+        for (Column column : columns) {
+            if (column.id() == id) {
+                return column;
+            }
+        }
+        throw new NoSuchElementException("No column has the id " + id);
     }
 
     public Column column(String name) {

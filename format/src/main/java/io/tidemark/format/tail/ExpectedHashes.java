@@ -20,9 +20,13 @@ final class ExpectedHashes {
         this.scheduler = scheduler;
     }
 
-    synchronized void expect(KeysRef keys) {
+    void expect(KeysRef keys) {
+        expect(keys, read);
+    }
+
+    synchronized void expect(KeysRef keys, Function<KeysRef, long[]> source) {
         if (keys.count() <= MOST_KEYS && !has(keys)) {
-            reads.put(keys, scheduler.fork(() -> read.apply(keys)));
+            reads.put(keys, scheduler.fork(() -> source.apply(keys)));
         }
     }
 

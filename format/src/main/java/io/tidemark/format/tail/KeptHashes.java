@@ -1,6 +1,7 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.core.FifoMap;
+import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +17,16 @@ public final class KeptHashes implements FreshHashes {
 
     private final FifoMap<KeysRef, byte[]> sections =
             new FifoMap<>(MOST_BYTES, section -> Math.max(section.length, MOST_BYTES / MOST_KEY_SETS));
+
+    private final ComingParts coming;
+
+    public KeptHashes(Scheduler scheduler) {
+        this.coming = new ComingParts(scheduler);
+    }
+
+    public ComingParts coming() {
+        return coming;
+    }
 
     /** {@code keySet} is all the stored bytes. */
     public synchronized void keep(KeysRef keys, byte[] keySet) {

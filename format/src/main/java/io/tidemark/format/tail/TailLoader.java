@@ -41,6 +41,11 @@ public final class TailLoader {
         expected.expect(keys);
     }
 
+    /** The same, through a reader that has it at hand. */
+    public void expect(KeysRef keys, KeySetReader reader) {
+        expected.expect(keys, reader::hashes);
+    }
+
     /** Parts must be in write order. */
     public TailIndex load(List<PartKeys> parts) {
         List<List<TailSegment.Span>> segments = divide(parts);

@@ -35,8 +35,13 @@ public final class TailSearch {
 
     /** Looks for the latest write of the key, if it lies after a place. */
     public @Nullable TailHit last(byte[] key, WriteOrder after) {
-        TailEntry entry = tail.last(KeyHash.of(key), after, through);
+        TailEntry entry = lastOfHash(key, after);
         return entry == null ? null : new TailHit(key, after, true, entry);
+    }
+
+    /** The same for a caller that compares the keys itself. */
+    public @Nullable TailEntry lastOfHash(byte[] key, WriteOrder after) {
+        return tail.last(KeyHash.of(key), after, through);
     }
 
     /** Compares real keys, with few reads of each key set, and steps past writes that only share a hash. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What a CSV file does not say about itself.
  */
 public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quotedEmpty, Apostrophes apostrophes) {
+    private static final Pattern PARAMETER = Pattern.compile(";\\s*([\\w-]+)=\"?([^\";,\\s]*)");
+
     public static final CsvOptions DEFAULT =
             new CsvOptions(StandardCharsets.UTF_8, EmptyRows.AUTO, QuotedEmpty.AUTO, Apostrophes.AUTO);
 
@@ -68,8 +70,7 @@ public record CsvOptions(Charset charset, EmptyRows emptyRows, QuotedEmpty quote
     /** Reads the parameters of a header such as {@code text/csv; charset=utf-16; empty-rows=skip; raw-text=true}. */
     public static CsvOptions ofHeader(@Nullable String header) {
         Map<String, String> parameters = new HashMap<>();
-        Matcher parameter =
-                Pattern.compile(";\\s*([\\w-]+)=\"?([^\";,\\s]*)").matcher(Objects.requireNonNullElse(header, ""));
+        Matcher parameter = PARAMETER.matcher(Objects.requireNonNullElse(header, ""));
         while (parameter.find()) {
             parameters.put(
                     parameter.group(1).toLowerCase(Locale.ROOT),

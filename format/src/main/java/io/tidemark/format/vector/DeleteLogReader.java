@@ -58,20 +58,18 @@ public final class DeleteLogReader {
     /** The deletes of single rows, as address, instant and doubt, in no order. What it reads stays cached. */
     public DigestRows of(List<DeleteLogShard> shards, long[] ascendingAddresses) {
         AddressRanges all = AddressRanges.exactly(ascendingAddresses);
-        List<DeleteLogFormat.Head> heads = heads(touched(shards, all), true);
+        List<DeleteLogShard> touched = touched(shards, all);
+        if (touched.isEmpty()) {
+            return new DigestRows();
+        }
+        List<DeleteLogFormat.Head> heads = heads(touched, true);
         Map<Slice, HashFilter> filters = filters(heads, all);
-        return read(
-                heads.stream()
-                        .flatMap(head ->
-                                blocksIn(
-                                        head,
-                                        passing(
-                                                head.shard(),
-                                                all,
-                                                filters.get(head.shard().slice())))
-                                        .stream())
-                        .toList(),
-                true);
+        List<Section> blocks = new ArrayList<>();
+        for (DeleteLogFormat.Head head : heads) {
+            blocks.addAll(blocksIn(
+                    head, passing(head.shard(), all, filters.get(head.shard().slice()))));
+        }
+        return read(blocks, true);
     }
 
     /** The same for long ranges, which would push the blocks of lookups out of the cache. */
@@ -113,9 +111,9 @@ public final class DeleteLogReader {
     }
 
     private static List<DeleteLogShard> touched(List<DeleteLogShard> shards, AddressRanges ranges) {
-        return shards.stream()
-                .filter(shard -> ranges.touch(shard.first(), shard.last()))
-                .toList();
+        List<DeleteLogShard> touched = new ArrayList<>(shards);
+        touched.removeIf(shard -> !ranges.touch(shard.first(), shard.last()));
+        return touched;
     }
 
     /** Rows that lie all over a table are in nearly every block of the log, though hardly any of them is dead. */

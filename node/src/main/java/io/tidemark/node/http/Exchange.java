@@ -23,6 +23,8 @@ public final class Exchange {
     /** A reply that has begun can no longer be a 503, so it waits its turn. */
     private static final Duration PATIENCE_ONCE_BEGUN = Duration.ofSeconds(60);
 
+    private static final List<String> ONLY_JSON = List.of(Json.MEDIA_TYPE);
+
     private final Request request;
     private final Response response;
     private final Map<String, String> pathParameters;
@@ -131,7 +133,8 @@ public final class Exchange {
 
     /** The media types in {@code Accept}, best first. */
     public List<String> accepted() {
-        return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT);
+        List<String> given = request.getHeaders().getValuesList(HttpHeader.ACCEPT);
+        return given.equals(ONLY_JSON) ? given : request.getHeaders().getQualityCSV(HttpHeader.ACCEPT);
     }
 
     public InputStream body() {
@@ -141,7 +144,7 @@ public final class Exchange {
     /** Also claims the heap that parsing them takes. */
     public byte[] bodyBytes() {
         try {
-            byte[] bytes = body.readAllBytes();
+            byte[] bytes = body.readAll(request.getLength());
             ticket.allowParsing(bytes);
             return bytes;
         } catch (IOException e) {

@@ -45,6 +45,9 @@ public final class Fields {
     }
 
     public Optional<Long> integer(String name, long least) {
+        if (!mentions(name)) {
+            return Optional.empty();
+        }
         return checked(
                         name,
                         value -> value.canConvertToExactIntegral()

@@ -42,6 +42,13 @@ final class RequestBody extends InputStream {
         throw failure;
     }
 
+    /** As {@link #readAllBytes}, which takes a buffer of 16 KB for the shortest body. The length is -1 if none was stated. */
+    byte[] readAll(long statedLength) throws IOException {
+        return statedLength < 0 || statedLength >= Integer.MAX_VALUE
+                ? readAllBytes()
+                : readNBytes((int) statedLength + 1);
+    }
+
     /** Why reading stopped. Parsers may report it as bad input of their own kind. */
     Optional<TidemarkException> failure() {
         return Optional.ofNullable(failure);

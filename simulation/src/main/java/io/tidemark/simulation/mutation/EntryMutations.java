@@ -32,6 +32,21 @@ final class EntryMutations {
                     "Let any later file do so",
                     new Edit("EntryFinder", "view.hasUpserts(Address.fileId(address))", "true")),
             new Mutation(
+                    "key-last-version",
+                    "Of a key's entries in one upserted file, the last row's counts",
+                    "Keep the first row's",
+                    new Edit("KeyVersions", "rival.address() > address", "rival.address() < address")),
+            new Mutation(
+                    "written-entry-key",
+                    "A kept entry stands for a key's last write only if it has that key",
+                    "Go by the hash",
+                    new Edit("WrittenEntries", "&& isOf(key, entries, write.position())", "")),
+            new Mutation(
+                    "searched-runs",
+                    "The choice of runs holds for one state",
+                    "Use it for later ones",
+                    new Edit("SearchedRuns", "latest.state().refersTo(state)", "true")),
+            new Mutation(
                     "entry-window",
                     "A full window of entries is followed by one that starts after its last entry",
                     "Start after its last key",

@@ -52,6 +52,32 @@ class PanelTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lookupsOfAKeyThatIsWrittenAgainAndAgainReadNothingOfTheStore(int servers) {
+        tell(servers, story -> {
+            Machine asked = servers == 1 ? story.cluster.sequencer() : followerIn(story);
+            IntStream.range(0, 200).forEach(_ -> tagsOn(story, asked, ReadOptions.LATEST));
+            List<Call> requests = new ArrayList<>();
+            watchStore(
+                    story,
+                    call -> call.from().equals(asked.name())
+                            && !call.writes()
+                            && !call.subject().matches("(nodes/|catalog/@(agenda|panel)/).*"),
+                    requests);
+            for (int version = 0; version < 3; version++) {
+                story.client.through(story.cluster.sequencer());
+                story.write(row(2, "other"), row(1, "first"), row(1, "v" + version));
+                if (servers == 1) {
+                    // Those were the commit's own.
+                    requests.clear();
+                }
+                assertThat(tagsOn(story, asked, ReadOptions.LATEST)).containsExactly("v" + version);
+                assertThat(requests).isEmpty();
+            }
+        });
+    }
+
     @Test
     void aFollowerGetsNewSlotsFromTheSequencer() {
         tell(2, story -> {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the end of one table's log for reads: from the panel and the sequencer if they all answer, or else in the store. */
 public final class LogEnd {
     private static final Duration BETWEEN_ASKINGS = Duration.ofMillis(3);
+    private static final Duration GATHERING_PER_READ = Duration.ofNanos(200_000);
+    private static final int MOST_GATHERED = 5;
     /** A read of a known instant waits no longer for a store that may be away. */
     private static final Duration STORE_PATIENCE = Duration.ofSeconds(1);
 
@@ -46,6 +49,8 @@ public final class LogEnd {
     /** A panel has heard nothing from before its time, so the store is read once after it has begun. */
     private final AtomicLong readSinceGeneration = new AtomicLong();
 
+    private final AtomicInteger joined = new AtomicInteger();
+    private volatile int lastShared;
     private volatile boolean storeIsAway;
 
     public LogEnd(
@@ -59,7 +64,7 @@ public final class LogEnd {
         this.scheduler = service.scheduler;
         this.tableId = tableId;
         this.timeline = new Timeline(log, scheduler, lookout, new ToPanel());
-        this.rollCalls = new SharedRuns<>(scheduler, this::callRoll);
+        this.rollCalls = new SharedRuns<>(scheduler, this::gather, this::callRoll);
         this.storeReadings = new SharedRuns<>(scheduler, () -> inStore(timeline::fresh));
     }
 
@@ -134,9 +139,7 @@ public final class LogEnd {
         if (service.storeIsNear) {
             return Word.NONE;
         }
-        Word word = mayAsk(service.records.known()) && !sequencerIsSilent.getAsBoolean()
-                ? scheduler.await(rollCalls.next())
-                : Word.NONE;
+        Word word = mayAsk(service.records.known()) && !sequencerIsSilent.getAsBoolean() ? joinRollCall() : Word.NONE;
         if (word == Word.NONE) {
             service.reviewSoon();
         }
@@ -148,6 +151,19 @@ public final class LogEnd {
         return !panel.seats().isEmpty()
                 && readSinceGeneration.get() == panel.generation()
                 && timeline.known().state().header().level() >= Panel.FEATURE_LEVEL;
+    }
+
+    private Word joinRollCall() {
+        joined.incrementAndGet();
+        return scheduler.await(rollCalls.next());
+    }
+
+    /** A roll call costs as much as several lookups, so where they come thick it waits for more to share it. */
+    private void gather() {
+        if (lastShared > 1) {
+            scheduler.sleep(GATHERING_PER_READ.multipliedBy(Math.min(lastShared - 1, MOST_GATHERED)));
+        }
+        lastShared = joined.getAndSet(0);
     }
 
     private Word callRoll() {

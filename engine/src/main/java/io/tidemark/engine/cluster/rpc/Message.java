@@ -7,6 +7,7 @@ import io.tidemark.engine.Transport;
 import io.tidemark.engine.isolation.Room;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.ComingPart;
 import io.tidemark.timeline.log.Smile;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
+    @JsonSubTypes.Type(Message.AskParts.class),
     @JsonSubTypes.Type(Message.RollCall.class),
     @JsonSubTypes.Type(Message.Announce.class),
     @JsonSubTypes.Type(Message.Seal.class),
@@ -45,6 +47,10 @@ public sealed interface Message {
     record AskHashes(List<KeysRef> keySets) implements Message {}
 
     record Hashes(List<byte[]> sections) {}
+
+    /** Waits for the parts that a sequencer is about to commit. The reply is {@link ComingPart.Some}. */
+    @Since(ComingPart.FEATURE_LEVEL)
+    record AskParts(String tableId, long after) implements Message {}
 
     /** Workers answer these too. The reply is a {@link Roll}. */
     sealed interface ToPanelist extends Message {}

@@ -3,10 +3,14 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.tail.ComingPart;
+import io.tidemark.format.tail.ComingParts;
 import io.tidemark.format.tail.FreshHashes;
 import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Gets the hashes of new commits from a table's sequencer, which had to read them before it could commit. */
 record SequencersHashes(Host host, Timeline timeline) implements FreshHashes {
@@ -30,6 +34,30 @@ record SequencersHashes(Host host, Timeline timeline) implements FreshHashes {
                     .sections();
         } catch (TidemarkException silent) {
             return NONE.sectionsOf(keySets);
+        }
+    }
+
+    @Override
+    public Optional<ComingPart.Some> partsAfter(long number) {
+        TableState state = timeline.known().state();
+        String url = state.leader().url();
+        if (url.isEmpty()
+                || state.header().level() < ComingPart.FEATURE_LEVEL
+                || !host.lifetime().alive()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(
+                    url.equals(host.url())
+                            ? host.hashes().coming().after(state.id(), number)
+                            : new Message.AskParts(state.id(), number)
+                                    .send(
+                                            host.node().transport(),
+                                            url,
+                                            ComingParts.LONGEST_WAIT.multipliedBy(2),
+                                            ComingPart.Some.class));
+        } catch (TidemarkException silent) {
+            return Optional.empty();
         }
     }
 }

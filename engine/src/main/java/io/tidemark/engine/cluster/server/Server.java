@@ -81,7 +81,7 @@ public final class Server implements AutoCloseable {
                 node,
                 url,
                 imports,
-                new KeptHashes(),
+                new KeptHashes(node.scheduler()),
                 new KeptEntries(),
                 writes,
                 board,
@@ -393,6 +393,7 @@ public final class Server implements AutoCloseable {
                 yield true;
             }
             case Message.AskHashes ask -> new Message.Hashes(host.hashes().sectionsOf(ask.keySets()));
+            case Message.AskParts ask -> host.hashes().coming().after(ask.tableId(), ask.after());
             case Message.Poll poll -> {
                 Message.Assignments reply =
                         host.board().poll(poll, Machines.areOne(host.url(), poll.url()), queues.areTimed());

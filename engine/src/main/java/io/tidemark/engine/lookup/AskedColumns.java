@@ -1,0 +1,78 @@
+package io.tidemark.engine.lookup;
+
+import io.tidemark.core.CacheKey;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.ReadCache;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.run.EntryDecoder;
+import io.tidemark.format.run.IndexSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.FieldPaths;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns that lookups ask for, and whether one index has them. Thousands of lookups name the same ones.
+ *
+ * @param decoder gives them and then the record key's, or is null if the index lacks some
+ */
+record AskedColumns(
+        Schema schema,
+        IndexSpec index,
+        List<Column> columns,
+        @Nullable EntryDecoder decoder) {
+    private static final int BYTES_PER_COLUMN = 128;
+
+    private record Key(
+            TablePaths origin,
+            long index,
+            int level,
+            @Nullable List<String> names,
+            boolean addresses) implements CacheKey {}
+
+    static AskedColumns of(TableState state, IndexSpec index, ReadOptions options, ReadCache cache) {
+        Schema schema = state.schema();
+        Key key = new Key(state.paths(), index.id(), state.header().level(), options.columns(), options.addresses());
+        if (cache.ifPresent(key) instanceof AskedColumns known
+                && known.schema.equals(schema)
+                && known.index.equals(index)) {
+            return known;
+        }
+        List<Column> columns = columns(state, options);
+        List<Column> decoded =
+                Stream.concat(columns.stream(), schema.keyColumns().stream()).toList();
+        AskedColumns asked = new AskedColumns(
+                schema, index, columns, isCovered(index, schema, columns) ? new EntryDecoder(index, decoded) : null);
+        cache.put(key, asked, (long) BYTES_PER_COLUMN * decoded.size());
+        return asked;
+    }
+
+    static List<Column> columns(TableState state, ReadOptions options) {
+        Schema schema = state.schema();
+        List<String> names = options.columns();
+        if (options.addresses()) {
+            return List.of();
+        }
+        if (names == null) {
+            return schema.columns();
+        }
+        List<Column> columns =
+                names.stream().map(name -> FieldPaths.readable(schema, name)).toList();
+        // Workers fetch some of the rows.
+        columns.forEach(column -> Optional.ofNullable(column.path())
+                .ifPresent(path -> FeatureLevel.checkAllows(state.header().level(), path)));
+        return columns;
+    }
+
+    static boolean isCovered(IndexSpec index, Schema schema, List<Column> wanted) {
+        return index.holds(wanted) && index.holds(schema.keyColumns());
+    }
+
+    boolean covered() {
+        return decoder != null;
+    }
+}
