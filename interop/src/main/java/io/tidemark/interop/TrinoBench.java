@@ -41,6 +41,7 @@ import picocli.CommandLine.Option;
         description = "Times queries in Trino with and without the plugin, by turns, on one Iceberg table.")
 final class TrinoBench implements Callable<Integer> {
     private static final int IDS = 1_000;
+    private static final int CORES_PER_WORKER = 8;
     private static final String STOCK = "stock";
     private static final String INDEXED = "indexed";
 
@@ -67,7 +68,7 @@ final class TrinoBench implements Callable<Integer> {
     @Option(names = "--covering", description = "Also times a join that a covering index answers.")
     private boolean covering;
 
-    @Option(names = "--heap-mib", description = "Of the server and of the worker. Trino's is the variable TRINO_HEAP.")
+    @Option(names = "--heap-mib", description = "Of the server and of each worker. Trino's is the variable TRINO_HEAP.")
     private int heapMib = 3072;
 
     /** @param rows of the answer, if the generator knows */
@@ -103,7 +104,7 @@ final class TrinoBench implements Callable<Integer> {
                         catalog)) {
             LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                     .servers(1)
-                    .workers(1)
+                    .workers(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_WORKER))
                     .serverHeapMib(heapMib)
                     .workerHeapMib(heapMib)
                     .allow(files.toUri().toString())
