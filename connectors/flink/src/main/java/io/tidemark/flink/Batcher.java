@@ -16,8 +16,10 @@ import java.util.stream.Collectors;
 
 /** Answers single keys by asking for all that are waiting at once. Flink limits how many wait. */
 final class Batcher<K, V> implements AutoCloseable {
-    static final int BATCHES_AT_ONCE = 4;
-    static final int MOST_KEYS = 4096;
+    /** A server reads few blocks of one lookup at a time, so a slow store needs many. */
+    static final int BATCHES_AT_ONCE = 16;
+
+    static final int MOST_KEYS = 1024;
 
     /** Far enough below a lookup's limit for the last key, and for escapes. */
     static final int MOST_CHARACTERS = 1 << 20;
@@ -30,6 +32,7 @@ final class Batcher<K, V> implements AutoCloseable {
     private final BlockingQueue<Waiting<K, V>> queue = new LinkedBlockingQueue<>();
     private final Function<Set<K>, Map<K, V>> finder;
     private final Function<K, Integer> characters;
+    private final Object callbacks = new Object();
     private final ExecutorService threads =
             Executors.newFixedThreadPool(BATCHES_AT_ONCE, work -> new Thread(work, "tidemark-lookup"));
 
@@ -43,7 +46,7 @@ final class Batcher<K, V> implements AutoCloseable {
     }
 
     CompletableFuture<V> find(K key) {
-        CompletableFuture<V> answer = new CompletableFuture<>();
+        CompletableFuture<V> answer = new SerialFuture<>(callbacks);
         queue.add(new Waiting<>(key, answer));
         return answer;
     }

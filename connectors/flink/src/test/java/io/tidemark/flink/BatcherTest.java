@@ -3,15 +3,20 @@ package io.tidemark.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.functions.AsyncLookupFunction;
 import org.junit.jupiter.api.Test;
 
 class BatcherTest {
@@ -43,6 +48,33 @@ class BatcherTest {
                 assertThatThrownBy(() -> batcher.find(1).get(1, TimeUnit.MINUTES))
                         .hasRootCauseMessage("away");
             }
+        }
+    }
+
+    @Test
+    void flinkNeverTakesTwoResultsAtOnce() {
+        serverAnswers.complete(true);
+        Semaphore serializer = new Semaphore(1);
+        try (Batcher<Integer, Collection<RowData>> batcher =
+                new Batcher<>(keys -> Map.of(1, List.of()), key -> Batcher.MOST_CHARACTERS)) {
+            AsyncLookupFunction function = new AsyncLookupFunction() {
+                @Override
+                public CompletableFuture<Collection<RowData>> asyncLookup(RowData key) {
+                    return batcher.find(1);
+                }
+            };
+            List<CompletableFuture<Boolean>> alone = new ArrayList<>();
+            for (int i = 0; i < 2000; i++) {
+                CompletableFuture<Collection<RowData>> result = new CompletableFuture<>();
+                alone.add(result.thenApply(rows -> {
+                    boolean free = serializer.tryAcquire();
+                    Thread.yield();
+                    serializer.release();
+                    return free;
+                }));
+                function.eval(result, 1);
+            }
+            assertThat(alone.stream().filter(one -> !one.join()).count()).isZero();
         }
     }
 
