@@ -5,13 +5,9 @@ import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.schema.Column;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Finds the rows of some data files that delete files name, by position or by value. */
 final class DeleteMatcher {
-    /** Of a filter that spares most rows a look at the map of keys. */
-    private static final int BITS_PER_KEY = 16;
-
-    /** Further equality deletes take another pass over the data files. A key takes about 150 bytes here. */
+    /** Further equality deletes take another pass over the data files. A key takes about 80 bytes here. */
     private static final double KEYS_PER_PASS = 1 << 20;
 
     /** An upsert usually brings deletes by key and by position. */
@@ -51,13 +44,14 @@ final class DeleteMatcher {
         Map<List<Integer>, List<Deletion>> byColumns = deletions.stream()
                 .collect(Collectors.groupingBy(
                         deletion -> deletion.file().equalityIds(), LinkedHashMap::new, Collectors.toList()));
+        boolean anyRemoved = deletions.stream().anyMatch(deletion -> deletion.role() == Deletion.Role.REMOVED);
         node.scheduler().map(List.copyOf(byColumns.values()), KINDS_AT_ONCE, group -> {
             List<Integer> ids = group.getFirst().file().equalityIds();
             if (ids.isEmpty()) {
                 matchPositions(group);
             } else {
                 Groups.packed(group, deletion -> deletion.file().rows() / KEYS_PER_PASS)
-                        .forEach(pass -> matchKeys(source.columns(ids), pass));
+                        .forEach(pass -> matchKeys(source.columns(ids), pass, anyRemoved));
             }
             return ids;
         });
@@ -90,23 +84,10 @@ final class DeleteMatcher {
         }
     }
 
-    private void matchKeys(List<Column> columns, List<Deletion> deletions) {
-        List<List<byte[]>> keys = node.scheduler()
-                .map(
-                        deletions,
-                        ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file)),
-                        deletion -> ReadDeletedKeys.keysOf(deletion.file(), columns, node, source));
-        int count = keys.stream().mapToInt(List::size).sum();
-        int mask = Integer.highestOneBit(Math.clamp(2L * BITS_PER_KEY * count, 1, 1 << 30)) - 1;
-        BitSet filter = new BitSet(mask + 1);
-        Map<ByteBuffer, List<Deletion>> byKey = HashMap.newHashMap(count);
-        for (int i = 0; i < deletions.size(); i++) {
-            for (byte[] key : keys.get(i)) {
-                filter.set((int) KeyHash.of(key) & mask);
-                byKey.computeIfAbsent(ByteBuffer.wrap(key), _ -> new ArrayList<>(1))
-                        .add(deletions.get(i));
-            }
-        }
+    /** @param needsAll otherwise a row's first delete is enough */
+    private void matchKeys(List<Column> columns, List<Deletion> deletions, boolean needsAll) {
+        DeletedKeys keys = new DeletedKeys(deletions, columns, node, source);
+
         List<Integer> affected = IntStream.range(0, targets.size())
                 .filter(i -> deletions.stream().anyMatch(deletion -> applies.test(deletion, targets.get(i))))
                 .boxed()
@@ -117,16 +98,14 @@ final class DeleteMatcher {
                 .orElse(0);
         node.scheduler().map(affected, SourceTask.parallelReads(node, mostRows), i -> {
             Target target = targets.get(i);
-            forEachKey(target, columns, (position, bytes, start, end) -> {
-                if (!filter.get((int) KeyHash.of(bytes, start, end) & mask)) {
-                    return;
-                }
-                for (Deletion deletion : byKey.getOrDefault(ByteBuffer.wrap(bytes, start, end - start), List.of())) {
-                    if (applies.test(deletion, target)) {
+            BitSet applying = keys.numbersOf(deletion -> applies.test(deletion, target));
+            forEachKey(
+                    target,
+                    columns,
+                    (position, bytes, start, end) -> keys.find(bytes, start, end, applying, deletion -> {
                         found.get(i).add(deletion, position);
-                    }
-                }
-            });
+                        return needsAll;
+                    }));
             return i;
         });
     }

@@ -57,6 +57,8 @@ final class DeleteSearch {
     private final Map<Long, List<Deletion>> byPosition = new TreeMap<>();
     private final Map<Optional<String>, List<Deletion>> byEquality = new HashMap<>();
     private final Set<Long> scanned = new TreeSet<>();
+    private final Set<Long> dividedEarly = new TreeSet<>();
+    private final List<Deletion> equalities;
     private final Job job;
     private final DeleteLogWriter log;
     private List<Column> loggedKey = List.of();
@@ -77,19 +79,46 @@ final class DeleteSearch {
                         term.scheduler(),
                         term.node().cache());
         this.round = round;
+        this.equalities = round.deletions().stream()
+                .filter(deletion -> !deletion.file().deletesByPosition())
+                .toList();
+        equalities.forEach(deletion -> byEquality
+                .computeIfAbsent(Optional.ofNullable(partitionOf(deletion)), _ -> new ArrayList<>())
+                .add(deletion));
+        findByPosition(round.deletions().stream()
+                .filter(deletion -> deletion.file().deletesByPosition())
+                .toList());
     }
 
-    /** @param complete the round has all of its snapshot's deletes, so any file with dead rows may have lost some */
+    /** The files that are read whatever an index says, and so need not wait for it: the round's own, and its debt. */
+    List<Share> divideUnindexed(Set<Long> debt) {
+        findByEquality(Optional.of(Suspects.NONE));
+        debt.stream()
+                .filter(id -> job.snapshot().file(id) instanceof DataFile file && !file.removed())
+                .forEach(scanned::add);
+        List<Long> positioned = List.copyOf(byPosition.keySet());
+        // The files of upserts, in which a first snapshot's deletes match too many rows to fetch.
+        if (Following.lacksDeletes(round.before())
+                && positioned.stream()
+                                .mapToLong(id -> round.target(id, null).file().rows())
+                                .sum()
+                        <= term.settings().taskRows()) {
+            scanned.addAll(positioned);
+        }
+        dividedEarly.addAll(scanned);
+        positioned.stream().filter(round.addedIds()::contains).forEach(dividedEarly::add);
+        return sharesOf(dividedEarly);
+    }
+
+    /**
+     * Those that {@link #divideUnindexed} has left.
+     *
+     * @param complete the round has all of its snapshot's deletes, so any file with dead rows may have lost some
+     */
     List<Share> divide(boolean complete, Function<List<SourceFile>, Optional<Suspects>> indexes) {
-        Map<Boolean, List<Deletion>> kinds = round.deletions().stream()
-                .collect(Collectors.partitioningBy(deletion -> deletion.file().deletesByPosition()));
-        findByPosition(Objects.requireNonNull(kinds.get(true)));
-        List<Deletion> equalities = Objects.requireNonNull(kinds.get(false));
-        boolean first = Following.lacksDeletes(round.before());
         findByEquality(
-                equalities,
-                first
-                        ? logInBatches(equalities, indexes)
+                Following.lacksDeletes(round.before())
+                        ? logInBatches(indexes)
                         : complete ? Optional.empty() : indexes.apply(added(equalities)));
         Set<Long> ids = new TreeSet<>(byPosition.keySet());
         ids.addAll(scanned);
@@ -100,6 +129,11 @@ final class DeleteSearch {
                     .filter(file -> round.target(file.id(), null).endStep() > 0)
                     .forEach(file -> ids.add(file.id()));
         }
+        ids.removeAll(dividedEarly);
+        return sharesOf(ids);
+    }
+
+    private List<Share> sharesOf(Set<Long> ids) {
         List<Target> targets = ids.stream()
                 .map(this::target)
                 .sorted(Comparator.comparing(target -> target.provenance().partition()))
@@ -125,8 +159,7 @@ final class DeleteSearch {
     }
 
     /** For all the deletes of a table's first snapshot, which may be any number. Returns the suspects that are left for tasks. */
-    private Optional<Suspects> logInBatches(
-            List<Deletion> equalities, Function<List<SourceFile>, Optional<Suspects>> indexes) {
+    private Optional<Suspects> logInBatches(Function<List<SourceFile>, Optional<Suspects>> indexes) {
         Map<Long, RoaringBitmap> left = new TreeMap<>();
         DoubtedDeletes doubts = new DoubtedDeletes();
         for (List<Deletion> batch :
@@ -148,10 +181,11 @@ final class DeleteSearch {
     }
 
     /** A file that gets a new vector anyway must have all its deletes there. */
-    private Map<Long, Target> toDoubt(Suspects found, List<Deletion> equalities) {
+    private Map<Long, Target> toDoubt(Suspects found, List<Deletion> deletions) {
         if (!(found.hashed() instanceof Suspects.Hashed hashed
                 && (loggedKey.isEmpty() || loggedKey.equals(hashed.columns()))
-                && DoubtedDeletes.canLog(job.snapshot(), hashed.columns(), added(equalities)))) {
+                && DoubtedDeletes.suit(job.snapshot(), found.rows().size())
+                && DoubtedDeletes.canLog(job.snapshot(), hashed.columns(), added(deletions)))) {
             return Map.of();
         }
         return found.rows().keySet().stream()
@@ -235,13 +269,10 @@ final class DeleteSearch {
     }
 
     /** An index knows only the files from before the round, and only says what the added deletes match. */
-    private void findByEquality(List<Deletion> deletions, Optional<Suspects> indexed) {
+    private void findByEquality(Optional<Suspects> indexed) {
         suspects = indexed.orElse(Suspects.NONE);
         Map<Scope, Deletion> widest = new LinkedHashMap<>();
-        for (Deletion deletion : deletions) {
-            byEquality
-                    .computeIfAbsent(Optional.ofNullable(partitionOf(deletion)), _ -> new ArrayList<>())
-                    .add(deletion);
+        for (Deletion deletion : equalities) {
             widest.merge(
                     Scope.of(deletion),
                     deletion,

@@ -25,6 +25,7 @@ import io.tidemark.format.run.HashProbe;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.run.Run;
+import io.tidemark.format.run.Search;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
@@ -65,8 +66,10 @@ final class IndexedDeletes implements TableSource {
     private final Term term;
     private final TableReader reader;
     private final RangeOwners keepers;
+    private final DoubtedDeletes doubts;
 
-    IndexedDeletes(Term term) {
+    IndexedDeletes(Term term, DoubtedDeletes doubts) {
+        this.doubts = doubts;
         this.term = term;
         this.reader = new TableReader(term.node(), this);
         this.keepers = new RangeOwners(term);
@@ -106,6 +109,13 @@ final class IndexedDeletes implements TableSource {
 
     static Set<List<Integer>> keysOf(List<SourceFile> deletes) {
         return deletes.stream().map(SourceFile::equalityIds).collect(Collectors.toSet());
+    }
+
+    /** The files that the best index for these deletes knows nothing of. Empty if there is none. */
+    static Optional<Set<Long>> debtFor(TableState state, List<SourceFile> deletes) {
+        return serving(state, keysOf(deletes))
+                .findFirst()
+                .map(index -> canProbe(state, index) ? index.coverage().debt() : Set.of());
     }
 
     /** Empty if no index narrows them down. */
@@ -188,11 +198,15 @@ final class IndexedDeletes implements TableSource {
                 index.coverage().runs().values().stream().map(StoredRun::run).toList();
         List<ProbeDeletedKeys.Hits> found;
         try {
+            int[] firsts = IntStream.iterate(0, row -> row < keys.size(), keys::endOfKey)
+                    .toArray();
+            List<Column> columns = index.spec().terms().leadingColumns();
             found = probe(
                     job,
                     runs,
-                    IntStream.iterate(0, row -> row < keys.size(), keys::endOfKey)
-                            .mapToLong(keys::key)
+                    Arrays.stream(firsts).mapToLong(keys::key).toArray(),
+                    Arrays.stream(firsts)
+                            .mapToLong(row -> doubts.floorOf(columns, keys, row))
                             .toArray());
         } catch (DamagedObjectException damage) {
             reportDamagedRun(index.id(), damage.location());
@@ -222,24 +236,29 @@ final class IndexedDeletes implements TableSource {
                 .filter(Objects::nonNull)
                 .forEach(file -> rows.put(file.id(), RoaringBitmap.bitmapOfRange(0, file.rows())));
         rows.keySet().removeIf(id -> !(state.file(id) instanceof DataFile file) || file.removed());
+        hits.removeIf(hit -> !rows.containsKey(hit.fileId()));
         return Optional.of(
                 new Suspects(rows, new Suspects.Hashed(index.spec().terms().leadingColumns(), keys, hits, debt)));
     }
 
-    private List<ProbeDeletedKeys.Hits> probe(Job job, List<Run> runs, long[] hashes) {
+    private List<ProbeDeletedKeys.Hits> probe(Job job, List<Run> runs, long[] hashes, long[] floors) {
+        long[] lastFiles = runs.stream()
+                .mapToLong(run -> Arrays.stream(run.fileIds()).max().orElse(Run.DROPPED))
+                .toArray();
         List<String> workers = keepers.choose(job.snapshot());
         TaskGroup group = new TaskGroup(Lane.QUICK);
         List<CompletableFuture<ProbeDeletedKeys.Hits>> tasks = new ArrayList<>();
         for (int i = 0; i < workers.size(); i++) {
             HashRange range = HashRange.share(i, workers.size());
-            long[] own = Arrays.stream(hashes)
-                    .filter(hash -> hash >= range.from() && hash < range.to())
-                    .toArray();
+            int from = Search.first(0, hashes.length, at -> hashes[at] >= range.from());
+            int to = Search.first(from, hashes.length, at -> hashes[at] >= range.to());
             ProbeDeletedKeys task = new ProbeDeletedKeys(
                     runs.stream().map(run -> HashProbe.shardsIn(run, range)).toList(),
+                    lastFiles,
                     range,
-                    own,
-                    (long) MOST_ROWS_PER_KEY * own.length + SPARE_ENTRIES / workers.size());
+                    Arrays.copyOfRange(hashes, from, to),
+                    Arrays.copyOfRange(floors, from, to),
+                    (long) MOST_ROWS_PER_KEY * (to - from) + SPARE_ENTRIES / workers.size());
             tasks.add(keepers.run(job, task, group, workers.get(i)));
         }
         // A failure must not end the job, since a scan can still do the work.

@@ -15,17 +15,16 @@ import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.PackedFiles;
-import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -93,7 +92,7 @@ final class Mirror {
         this.room = room;
         this.term = term;
         this.workers = new Workers(term);
-        this.indexedDeletes = new IndexedDeletes(term);
+        this.indexedDeletes = new IndexedDeletes(term, doubts);
         this.passing = new PassingOver(term.node().store(), term.scheduler());
     }
 
@@ -282,8 +281,13 @@ final class Mirror {
                 || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
             return 0;
         }
-        inspect(head, differences.stream().flatMap(difference -> difference.added().stream()));
-        return follow(head, steps, differences, false, 0) ? differences.size() : 0;
+        List<SourceFile> added = differences.stream()
+                .flatMap(difference -> difference.added().stream())
+                .toList();
+        try (RoundPin pin = new RoundPin(term, !added.stream().allMatch(SourceFile::holdsRows))) {
+            inspect(head, added.stream());
+            return follow(head, steps, differences, false, 0, pin) ? differences.size() : 0;
+        }
     }
 
     private void reconcile(SourceHead head, Turn turn) {
@@ -435,7 +439,9 @@ final class Mirror {
         if (outgrowsHeap(List.of(difference))) {
             throw room.refuse("follow a snapshot that has more files");
         }
-        follow(head, List.of(turn), List.of(difference), true, stagedPages);
+        try (RoundPin pin = new RoundPin(term, false)) {
+            follow(head, List.of(turn), List.of(difference), true, stagedPages, pin);
+        }
         boolean again = position != null && position.id() == snapshot.id();
         if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
             expireEarlierSnapshots();
@@ -449,7 +455,12 @@ final class Mirror {
 
     /** The footers of the added files have been read. */
     private boolean follow(
-            SourceHead head, List<Turn> steps, List<Difference> differences, boolean complete, int stagedPages) {
+            SourceHead head,
+            List<Turn> steps,
+            List<Difference> differences,
+            boolean complete,
+            int stagedPages,
+            RoundPin pin) {
         Round round = new Round(term.state(), stagedPages);
         long previousId = position() instanceof SourceSnapshot position ? position.id() : SourceSnapshot.NO_ID;
         for (int i = 0; i < differences.size(); i++) {
@@ -469,9 +480,16 @@ final class Mirror {
         }
         List<SourceFile> equalities = DeleteSearch.added(round.deletions());
         boolean unindexed = !complete && !indexedDeletes.canServe(equalities);
-        try (Job job = Job.pinned(term, Pin.Kind.FOLLOW, Duration.ZERO)) {
-            doubts.begin();
-            DeleteSearch search = new DeleteSearch(term, job, layoutOf(head), round);
+        Job job = pin.job();
+        doubts.begin();
+        DeleteSearch search = new DeleteSearch(term, job, layoutOf(head), round);
+        List<DeleteSearch.Share> early = IndexedDeletes.debtFor(
+                        job.snapshot(), complete && !Following.lacksDeletes(round.before()) ? List.of() : equalities)
+                .map(search::divideUnindexed)
+                .orElse(List.of());
+        long earlyInstant = firstInstant(round, early.size() + 1);
+        try (Workers.Begun<FindDeletes.Found> ahead =
+                workers.begin(tasksFor(head, job, early, complete, earlyInstant), small(early))) {
             List<DeleteSearch.Share> shares =
                     search.divide(complete, deletes -> indexedDeletes.suspects(job, layoutOf(head), deletes));
             if (!equalities.isEmpty()) {
@@ -483,21 +501,8 @@ final class Mirror {
                 record(round, round.withoutDeletes(equalities.getFirst().equalityIds()));
                 return true;
             }
-            long firstInstant = round.onlyBringsDeletes()
-                    ? round.before().snapshots().lastKey()
-                    : Math.ceilDiv(term.state().instant() + lead * Math.max(1, shares.size()), FIRST_LEAD) * FIRST_LEAD;
-            List<FindDeletes> tasks = shares.stream()
-                    .map(share -> new FindDeletes(
-                            layoutOf(head),
-                            share.deletions(),
-                            share.targets(),
-                            complete,
-                            firstInstant,
-                            job.output(),
-                            KnownDeletes.of(
-                                    job.snapshot(),
-                                    share.targets().stream().map(Target::file).toList())))
-                    .toList();
+            long firstInstant = early.isEmpty() ? firstInstant(round, shares.size()) : earlyInstant;
+            List<FindDeletes> tasks = tasksFor(head, job, shares, complete, firstInstant);
             search.logDoubts(doubts, firstInstant);
             CompletableFuture<Optional<SnapshotsFollowed.Doubted>> storing =
                     term.scheduler().fork(search::storeDoubts);
@@ -505,7 +510,9 @@ final class Mirror {
             BooleanSupplier overtaken =
                     () -> unindexed && shares.size() > term.board().slots() && indexedDeletes.canServe(equalities);
             Map<Long, VectorRef> vectors = new TreeMap<>();
-            for (FindDeletes.Found deletes : workers.runAll(tasks, small(shares), overtaken)) {
+            List<FindDeletes.Found> found = new ArrayList<>(workers.runAll(tasks, small(shares), overtaken));
+            found.addAll(ahead.results(() -> false));
+            for (FindDeletes.Found deletes : found) {
                 // One step by name brings the whole vector of each file that it touches.
                 if (!complete
                         && !deletes.revived().isEmpty()
@@ -533,6 +540,28 @@ final class Mirror {
             }
             return true;
         }
+    }
+
+    private long firstInstant(Round round, int tasks) {
+        return round.onlyBringsDeletes()
+                ? round.before().snapshots().lastKey()
+                : Math.ceilDiv(term.state().instant() + lead * Math.max(1, tasks), FIRST_LEAD) * FIRST_LEAD;
+    }
+
+    private List<FindDeletes> tasksFor(
+            SourceHead head, Job job, List<DeleteSearch.Share> shares, boolean complete, long firstInstant) {
+        return shares.stream()
+                .map(share -> new FindDeletes(
+                        layoutOf(head),
+                        share.deletions(),
+                        share.targets(),
+                        complete,
+                        firstInstant,
+                        job.output(),
+                        KnownDeletes.of(
+                                job.snapshot(),
+                                share.targets().stream().map(Target::file).toList())))
+                .toList();
     }
 
     private boolean small(List<DeleteSearch.Share> shares) {

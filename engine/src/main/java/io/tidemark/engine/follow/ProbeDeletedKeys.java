@@ -18,11 +18,14 @@ import java.util.stream.Stream;
  * of the range, as for settling.
  *
  * @param runs the shards of each
+ * @param lastFiles the highest file id of each run
+ * @param floors for each hash, the file id below which it is not sought. A hot key has any number of dead versions there.
  * @param most it gives up beyond this many entries
  */
 @Since(4)
 @SuppressWarnings("ArrayRecordComponent")
-public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, long[] hashes, long most)
+public record ProbeDeletedKeys(
+        List<List<ShardAddress>> runs, long[] lastFiles, HashRange kept, long[] hashes, long[] floors, long most)
         implements Task<ProbeDeletedKeys.Hits> {
     /** A step may hold 13 MB. */
     private static final int PARALLEL_STEPS = 8;
@@ -32,17 +35,18 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
     /** @param pairs for each run, a hash and an ordinal for each of its hits; none if there were too many */
     public record Hits(List<long[]> pairs) {}
 
-    private record Step(int run, HashProbe.Step probes) {}
+    private record Step(int run, long[] sought, HashProbe.Step probes) {}
 
     @Override
     public Hits run(NodeContext node) {
         HashProbe probe = new HashProbe(node.store(), node.scheduler(), node.cache(), node.indexCopies());
         List<Step> steps = node
                 .scheduler()
-                .map(
-                        IntStream.range(0, runs.size()).boxed().toList(),
-                        PARALLEL_RUNS,
-                        run -> probe.plan(runs.get(run), kept, hashes).stream().map(probes -> new Step(run, probes)))
+                .map(IntStream.range(0, runs.size()).boxed().toList(), PARALLEL_RUNS, run -> {
+                    long[] sought = soughtIn(run);
+                    return probe.plan(runs.get(run), kept, sought).stream()
+                            .map(probes -> new Step(run, sought, probes));
+                })
                 .stream()
                 .flatMap(ofRun -> ofRun)
                 .toList();
@@ -51,7 +55,7 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
             LongStream.Builder pairs = LongStream.builder();
             step.probes.run((number, ordinal) -> {
                 if (room.decrementAndGet() >= 0) {
-                    pairs.add(hashes[number]).add(ordinal);
+                    pairs.add(step.sought[number]).add(ordinal);
                 }
             });
             return pairs.build().toArray();
@@ -70,5 +74,14 @@ public record ProbeDeletedKeys(List<List<ShardAddress>> runs, HashRange kept, lo
     @Override
     public Class<Hits> resultType() {
         return Hits.class;
+    }
+
+    private long[] soughtIn(int run) {
+        return Arrays.stream(floors).allMatch(floor -> floor <= lastFiles[run])
+                ? hashes
+                : IntStream.range(0, hashes.length)
+                        .filter(i -> floors[i] <= lastFiles[run])
+                        .mapToLong(i -> hashes[i])
+                        .toArray();
     }
 }

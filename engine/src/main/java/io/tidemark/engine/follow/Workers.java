@@ -10,14 +10,30 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** Runs a follower's tasks. They read only the source and the latest vectors, so they need no pin against cleanup. */
 record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String tableId) {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    /** Closing it withdraws the tasks that are left. */
+    record Begun<R>(Workers workers, List<? extends Task<R>> tasks, List<CompletableFuture<Result>> submitted)
+            implements AutoCloseable {
+        List<R> results(BooleanSupplier overtaken) {
+            return IntStream.range(0, tasks.size())
+                    .mapToObj(i -> workers.await(submitted.get(i), overtaken)
+                            .get(tasks.get(i).resultType()))
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            submitted.forEach(task -> task.cancel(false));
+        }
+    }
 
     Workers(Term term) {
         this(term.scheduler(), term.board(), term.lifetime(), term.state().id());
@@ -34,22 +50,30 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
 
     /** Throws {@code refused} once the tasks are overtaken. */
     <R> List<R> runAll(List<? extends Task<R>> tasks, boolean small, BooleanSupplier overtaken) {
-        return runAll(tasks, small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true), overtaken);
+        return runAll(tasks, groupFor(small), overtaken);
     }
 
     <R> List<R> runAll(List<? extends Task<R>> tasks, TaskGroup group, BooleanSupplier overtaken) {
-        List<CompletableFuture<Result>> submitted = tasks.stream()
-                .map(task -> board.submit(tableId, task, group, null))
-                .toList();
-        try {
-            List<R> results = new ArrayList<>();
-            for (int i = 0; i < tasks.size(); i++) {
-                results.add(await(submitted.get(i), overtaken).get(tasks.get(i).resultType()));
-            }
-            return results;
-        } finally {
-            submitted.forEach(task -> task.cancel(false));
+        try (Begun<R> begun = begin(tasks, group)) {
+            return begun.results(overtaken);
         }
+    }
+
+    <R> Begun<R> begin(List<? extends Task<R>> tasks, boolean small) {
+        return begin(tasks, groupFor(small));
+    }
+
+    private <R> Begun<R> begin(List<? extends Task<R>> tasks, TaskGroup group) {
+        return new Begun<>(
+                this,
+                tasks,
+                tasks.stream()
+                        .map(task -> board.submit(tableId, task, group, null))
+                        .toList());
+    }
+
+    private static TaskGroup groupFor(boolean small) {
+        return small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true);
     }
 
     Result await(CompletableFuture<Result> task, BooleanSupplier overtaken) {

@@ -132,6 +132,11 @@ final class FollowMutations {
                             "&& rule.applies(earlier.deletes, target.file().source().location(), target.provenance())",
                             "")),
             new Mutation(
+                    "follow-hot-floor",
+                    "A hot key is still sought in the files that its last delete spared",
+                    "Seek it only in later files",
+                    new Edit("DoubtedDeletes", "firstSpared.getOrDefault(keys.key(row), fileIds)", "fileIds")),
+            new Mutation(
                     "follow-first-deletes",
                     "A table is not read before it has its first snapshot's deletes",
                     "Read it",

@@ -4,12 +4,14 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.FileTrait;
@@ -124,6 +126,37 @@ class FollowedUpsertsTest {
                             .sum())
                     .isEqualTo(1);
         });
+    }
+
+    @Test
+    void aCoveringIndexHasFewHitsConfirmedAndManyLogged() {
+        int smallFiles = 140;
+        int firstSmallId = FILES * ROWS_PER_FILE;
+        tell(
+                writer -> {
+                    rowsInAWrite = 1;
+                    IntStream.range(0, smallFiles).forEach(_ -> writer.appendForNow());
+                },
+                (story, writer) -> {
+                    story.client.execute(new CreateIndex(
+                            new IndexPlanned("covering", "leg", List.of("leg"), Layout.SORTED, 0, List.of("id"))));
+                    story.build(Layout.HASH, "id");
+                    upsert(story, writer);
+                    assertThat(loggedDeletes(story)).isZero();
+
+                    List<Call> reads = readsOfPresentFiles(story);
+                    nextId = firstSmallId;
+                    rowsInAWrite = smallFiles;
+                    writer.upsert();
+                    story.client.execute(new FollowCommand.CatchUp());
+
+                    assertThat(loggedDeletes(story)).isEqualTo(smallFiles);
+                    assertThat(reads).isEmpty();
+                    story.await(
+                            "its entries",
+                            () -> story.state().index("leg").coverage().debt().isEmpty());
+                    assertThat(story.equalTo("leg", 1L)).hasSize(firstSmallId + smallFiles);
+                });
     }
 
     @Test
