@@ -8,6 +8,7 @@ import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyHash;
@@ -15,6 +16,7 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.vector.DeletionVector;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.DataFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +50,7 @@ public record CompareFiles(
         long firstNumber,
         @Nullable KnownDeletes logged,
         long instant)
-        implements SourceTask<CompareFiles.Compared> {
+        implements SourceTask<CompareFiles.Compared>, WritingTask<CompareFiles.Compared> {
     /**
      * @param entry null if the source's file is not to be opened
      * @param scopes see {@link KeyJoin#scopesOf}
@@ -114,6 +116,11 @@ public record CompareFiles(
                             counts.get(file.place).inTable));
         }
         return new Compared(counts, sifted.getFirst());
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Compared compared) {
+        return compared.sifted.slices();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashList;
 import io.tidemark.format.key.KeyDigest;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 /** Reads equality deletes that have the same columns, for a {@link KeyJoin}. */
 @Since(4)
 public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ranges, Output output)
-        implements SourceTask<ShuffleDeletedKeys.Shuffled> {
+        implements SourceTask<ShuffleDeletedKeys.Shuffled>, WritingTask<ShuffleDeletedKeys.Shuffled> {
     /** @param hashes the keys' hashes alone, as {@link HashList}s */
     public record Shuffled(ShuffledRows keys, List<Slice> hashes, long count) {}
 
@@ -55,6 +56,11 @@ public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ra
     @Override
     public Stream<SourceFile> deleteFiles() {
         return deletes.stream();
+    }
+
+    @Override
+    public Stream<Slice> outputsIn(Shuffled shuffled) {
+        return Stream.concat(shuffled.keys.slices(), shuffled.hashes.stream());
     }
 
     @Override

@@ -56,7 +56,7 @@ public record ShuffledRows(List<List<Slice>> objects) {
                 .toList();
     }
 
-    Stream<Slice> slices() {
+    public Stream<Slice> slices() {
         return objects.stream().flatMap(List::stream);
     }
 

@@ -21,11 +21,11 @@ record Surveys(Scheduler scheduler, @Nullable Surveyors workers) {
     }
 
     int slots() {
-        return workers == null ? 1 : Math.max(1, workers.slots());
+        return workers == null ? 0 : workers.slots();
     }
 
     boolean hasWorkers() {
-        return workers != null && workers.slots() > 0;
+        return slots() > 0;
     }
 
     /** Null if no worker will need it. */

@@ -89,12 +89,13 @@ public final class Verifier {
     private void readData(boolean countsRows) {
         LoggedDeletes none = new LoggedDeletes(List.of(), view.instant());
         long rows = view.state().files().live().rows();
+        int slots = surveys.slots();
         Liveness own = (countsRows
                         ? view.liveness()
                         : new Liveness(view.readers(), view.state().deleteKey(), none))
                 .afresh()
-                .forRows(surveys.hasWorkers() ? 0 : rows);
-        List<Stretch> groups = groups(rows);
+                .forRows(slots > 0 ? 0 : rows);
+        List<Stretch> groups = groups(rows / Math.max(1, slots));
         surveys.takeAll(
                 groups,
                 group -> filesOf(group).anyMatch(own::unsettled),
@@ -118,9 +119,9 @@ public final class Verifier {
     }
 
     /** Enough of them for all the slots. */
-    private List<Stretch> groups(long rows) {
+    private List<Stretch> groups(long rowsPerSlot) {
         double rowsPerGroup = Math.clamp(
-                rows / surveys.slots(),
+                rowsPerSlot,
                 Math.ceilDiv(surveys.taskRows(), TASK_ROWS_PER_GROUP),
                 TASK_ROWS_PER_GROUP * surveys.taskRows());
         int[] starts =
