@@ -19,7 +19,9 @@ I took that for the lock, but the one run with a log of the collector showed an 
 that another had just named. So it copies the first one's pages, each only if it lists exactly the same entries. In one run on 300,000 files, all servers were killed at 90%, and 142 of 147 pages were kept.
 It still took 11 s, against 11 s before the kill: 4 s went to the restart, and on a folder the listing costs about as much as the footers.
 
-**Left.** The table that never got its name is woken too, and follows the source until it is dropped after a day. An import reads its footers before its table or its commit exists,
+The table that never got its name used to be woken too, took the files in beside its successor, and followed the source for a day. Now a follower polls only once its table has the name. The other one rests, and keeps its pages for the repeat.
+
+**Left.** An import reads its footers before its table or its commit exists,
 since they give the columns and the units. So its recording is in steps, but its reading is neither durable nor shown, and it still needs 3 KiB a file.
 
 **Tests.** `ManyFilesTest`, and the mutations in `PageMutations`.

@@ -77,6 +77,11 @@ public final class StagedTables {
         enter(new Entry(id, 0, name));
     }
 
+    /** For one that has its name. Each new follower lists the others, so they are not left to the next round. */
+    public void remove(String id, String name) {
+        store.delete(List.of(new Entry(id, 0, name).location()));
+    }
+
     /** The folders of the other creations of this table's name that have files and never became a table. */
     Stream<String> foldersBeside(TableState table) {
         Set<String> live = liveIds();

@@ -11,6 +11,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
+import java.util.function.BooleanSupplier;
 
 /** Everything that runs on a table's sequencer, and that commands act on. */
 public record Leadership(
@@ -33,11 +34,12 @@ public record Leadership(
             ImportPolicy imports,
             KeptHashes hashes,
             KeptEntries entries,
-            FileRoom room) {
+            FileRoom room,
+            BooleanSupplier hasName) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
-        Follower follower = new Follower(term, room);
+        Follower follower = new Follower(term, room, hasName);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();
         builds.start();

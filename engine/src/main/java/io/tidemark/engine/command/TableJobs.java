@@ -90,7 +90,7 @@ public final class TableJobs {
 
     public void start() {
         TableState first = term.state();
-        term.scheduler().start(() -> sweepInherited(first));
+        term.scheduler().after(cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR), () -> sweepInherited(first));
         String table = " table " + first.name();
         Lifetime lifetime = term.lifetime();
         settling.start();
@@ -150,6 +150,14 @@ public final class TableJobs {
             compaction.round(effort);
             unreadable.requireNone();
         });
+    }
+
+    public void compactBeforeResting() {
+        if (term.state().following() == null) {
+            compact(Effort.BACKGROUND);
+        } else {
+            compactInBackground();
+        }
     }
 
     /** Runs a step while these files' vectors have all their deletes, and the tail keeps every later commit. */
@@ -308,12 +316,13 @@ public final class TableJobs {
      */
     private void sweepInherited(TableState first) {
         Lifetime lifetime = term.lifetime();
-        Duration pause = cleanInterval().dividedBy(FIRST_CLEAN_DIVISOR);
-        Runnable sweep = () -> sweepBehindACheckpoint(cleanup.markAsOf(first));
-        while (lifetime.pause(pause) && !lifetime.attempt("Cleaning table " + first.name(), sweep)) {
-            pause = cleanInterval();
+        if (!lifetime.alive()) {
+            return;
         }
-        if (lifetime.alive()) {
+        if (!lifetime.attempt(
+                "Cleaning table " + first.name(), () -> sweepBehindACheckpoint(cleanup.markAsOf(first)))) {
+            term.scheduler().after(cleanInterval(), () -> sweepInherited(first));
+        } else if (lifetime.alive()) {
             lifetime.attempt("Erasing in table " + first.name(), () -> {
                 eraseIfDue();
                 sweepBehindACheckpoint(cleanup.markOverdue());

@@ -8,6 +8,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
@@ -21,11 +22,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,13 @@ public final class Follower {
     public static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    /** A read may find that the source has become busy, so the time of the next poll is worked out again this often. */
+    private static final Duration LONGEST_SLEEP = Duration.ofSeconds(2);
+
+    /** A look that fails has been repeated by the catalog's client, and then once more as a whole. */
+    private static final int GAPS_AFTER_A_FAILED_LOOK = 5;
 
     private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
     private static final Duration LONGEST_WAIT_FOR_AN_INDEX = Duration.ofMinutes(5);
@@ -66,6 +75,8 @@ public final class Follower {
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
     private final FileRoom room;
+    private final Rhythm rhythm;
+    private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
     private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
@@ -75,12 +86,23 @@ public final class Follower {
     private volatile boolean firstDeletesWanted;
     private volatile boolean newBeginningWanted;
     private long takenInNanos;
+    private volatile long polledNanos;
+    private volatile boolean lookFailed;
+    private volatile boolean unnamed;
+    private volatile boolean stopped;
+
+    /** Null if the last run failed. */
+    private volatile @Nullable Reached reached;
     /** It has waited for an index, and no run has been short since. */
     private volatile boolean hasBacklog;
 
     private volatile @Nullable Findings toMend;
 
-    public Follower(Term term, FileRoom room) {
+    /** @param hasName a table whose creation was cut short is nobody's, and follows nothing by itself */
+    public Follower(Term term, FileRoom room, BooleanSupplier hasName) {
+        this.hasName = hasName;
+        this.rhythm = new Rhythm(
+                term.scheduler(), term.settings(), term.state().following() == null ? TableState.UNBORN : term.state());
         this.room = room;
         this.reusedNames = new ReusedNames(term);
         this.term = term;
@@ -88,6 +110,7 @@ public final class Follower {
         this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
         this.takenInNanos = caughtUpNanos;
+        this.polledNanos = caughtUpNanos - Sources.GAP_WHILE_IDLE.toNanos();
     }
 
     /** Does nothing for a table of our own. */
@@ -96,16 +119,31 @@ public final class Follower {
             term.lostFiles().explainWith(this::expireIfRemoved);
             term.backfills().followWith(this::workOffBacklog);
             term.lifetime()
-                    .repeatWhile(
-                            () -> !term.state().header().dropped(),
+                    .repeat(
                             "Following the source of table " + term.state().name(),
-                            POLL_INTERVAL,
-                            this::poll);
+                            () -> Duration.ofMillis(
+                                    Math.clamp(untilNextPoll().toMillis() + 1, 1, LONGEST_SLEEP.toMillis())),
+                            this::pollIfDue);
         }
     }
 
+    /** A read's look counts as one. */
+    private Duration untilNextPoll() {
+        Duration gap = hasBacklog ? Rhythm.SHORTEST_GAP : rhythm.gapOfLooks();
+        return gap.multipliedBy(lookFailed ? GAPS_AFTER_A_FAILED_LOOK : 1)
+                .minus(term.scheduler().since(polledNanos));
+    }
+
     /** A read never waits for an index, since it asks for a run of its own. */
-    private void poll() {
+    private void pollIfDue() {
+        if (untilNextPoll().isPositive() || term.state().header().dropped()) {
+            return;
+        }
+        polledNanos = term.scheduler().nanoTime();
+        unnamed = !hasName.getAsBoolean();
+        if (unnamed) {
+            return;
+        }
         if (!Following.lacksDeletes(term.state())
                 && mirror instanceof Mirror known
                 && known.gainsByWaiting()
@@ -114,6 +152,38 @@ public final class Follower {
         } else {
             term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
         }
+    }
+
+    /** Whether nothing is left to do, and no commit is likely to come soon. It makes no request. */
+    public boolean mayRest() {
+        Duration quiet = rhythm.quiet();
+        boolean indexing = term.state().indexes().values().stream()
+                .anyMatch(index -> !index.coverage().debt().isEmpty());
+        return isAtLevel4(term.state())
+                && (unnamed
+                        || (reached instanceof Reached last
+                                && last.whole
+                                && !rhythm.isBusy()
+                                && quiet.toMillis()
+                                        >= (indexing
+                                                ? term.settings().upkeepMillis()
+                                                : term.settings().idleMillis())
+                                && checks.allowRest()));
+    }
+
+    /** So that the first look at the resting table comes within one gap of this one. */
+    public void lookBeforeResting() {
+        if (!unnamed && lag().compareTo(LONGEST_SLEEP) > 0) {
+            term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
+        }
+    }
+
+    /** Follows nothing more, and returns the mark of what the table has. No source has the mark of a table that is behind. */
+    public Optional<String> stop() {
+        stopped = true;
+        term.scheduler().awaitDone(runs.next(), Duration.ofDays(1));
+        return Optional.of(reached instanceof Reached last && last.whole ? last.head.mark() : "behind")
+                .filter(_ -> hasName.getAsBoolean());
     }
 
     /** How long ago the table was last known to have all of its source's commits. */
@@ -131,14 +201,14 @@ public final class Follower {
         firstDeletesWanted = true;
         while (true) {
 
-            Reached reached = awaitRun(patience.minus(term.scheduler().since(startNanos)));
-            if (reached.whole) {
-                return reached.head;
+            Reached last = awaitRun(patience.minus(term.scheduler().since(startNanos)));
+            if (last.whole) {
+                return last.head;
             }
             if (term.scheduler().since(startNanos).compareTo(patience) > 0) {
                 throw ErrorCode.REFUSED.error(behind("its source's deletes wait for an index that is being built"));
             }
-            term.awaitCondition(POLL_INTERVAL, () -> !awaitsIndex());
+            term.awaitCondition(CHECK_INTERVAL, () -> !awaitsIndex());
         }
     }
 
@@ -166,7 +236,7 @@ public final class Follower {
         long startNanos = scheduler.nanoTime();
         long workedNanos = startNanos;
         CompletableFuture<Reached> run = runs.next();
-        while (!scheduler.awaitDone(run, POLL_INTERVAL) && term.lifetime().alive()) {
+        while (!scheduler.awaitDone(run, CHECK_INTERVAL) && term.lifetime().alive()) {
             workedNanos = term.board().slots() > 0 ? scheduler.nanoTime() : workedNanos;
             if (scheduler.since(startNanos).compareTo(patience) > 0
                     || scheduler.since(workedNanos).compareTo(LONGEST_WAIT_FOR_A_WORKER) > 0) {
@@ -215,6 +285,7 @@ public final class Follower {
     /** A verification has found that this instant differs from the source. */
     public void doubt(long instant) {
         checks.doubt(instant);
+        var unused = runs.next();
     }
 
     public static boolean isAtLevel4(TableState state) {
@@ -256,6 +327,21 @@ public final class Follower {
     }
 
     private Reached run() {
+        if (stopped) {
+            throw Term.ended();
+        }
+        Reached outcome = null;
+        try {
+            outcome = followAndReport();
+            return outcome;
+        } finally {
+            rhythm.note(term.state());
+            reached = outcome;
+            polledNanos = term.scheduler().nanoTime();
+        }
+    }
+
+    private Reached followAndReport() {
         long startNanos = term.scheduler().nanoTime();
         try {
             SourceHead head = reachCurrent();
@@ -326,7 +412,13 @@ public final class Follower {
     }
 
     private SourceHead look() {
-        return term.node().sources().look(following().source()).seenBy(term.state());
+        SourceHead head = null;
+        try {
+            head = term.node().sources().look(following().source());
+            return head.seenBy(term.state());
+        } finally {
+            lookFailed = head == null;
+        }
     }
 
     private void reach(SourceHead head) {

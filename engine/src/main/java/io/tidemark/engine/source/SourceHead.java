@@ -4,11 +4,14 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 
 /** A source's metadata, as one look at its catalog found it. */
 public interface SourceHead {
@@ -55,6 +58,15 @@ public interface SourceHead {
 
     /** Of the main branch. */
     SourceSnapshot current();
+
+    /** A digest of all that a follower takes from a look, so that a table need not be open to tell that nothing is new. */
+    default String mark() {
+        String all = List.of(uuid(), current(), log().getLast(), schema(), new TreeMap<>(unreadable()), layout(true))
+                .toString();
+        return UUID.nameUUIDFromBytes(all.getBytes(StandardCharsets.UTF_8))
+                .toString()
+                .replace("-", "");
+    }
 
     /** Empty once the source has expired it. */
     Optional<SourceSnapshot> find(long snapshotId);

@@ -17,6 +17,9 @@ public interface Sources {
     /** The least mean gap between a node's looks at one table. However many reads there are, the catalog has others to serve. */
     Duration GAP_OF_LOOKS = Duration.ofMillis(20);
 
+    /** Between two looks at a table that nobody writes or reads. */
+    Duration GAP_WHILE_IDLE = Duration.ofSeconds(30);
+
     Sources NONE = new Sources() {
         @Override
         public SourceHead look(SourceName name) {

@@ -75,12 +75,9 @@ final class EngineMetrics {
     void refresh() {
         List<TableState> tables = server.knownTables();
         List<MultiGauge.Row<?>> followed = new ArrayList<>();
-        tables.stream()
-                .filter(table -> table.following() != null)
-                .forEach(table -> server.source(table)
-                        .lagIfSequencer()
-                        .ifPresent(lag -> followed.add(
-                                MultiGauge.Row.of(Tags.of("table", table.name()), lag.toMillis() / 1000.0))));
+        server.lags()
+                .forEach((table, lag) ->
+                        followed.add(MultiGauge.Row.of(Tags.of("table", table), lag.toMillis() / 1000.0)));
         lags.register(followed, true);
         for (TableGauge each : tableGauges) {
             List<MultiGauge.Row<?>> rows = new ArrayList<>();

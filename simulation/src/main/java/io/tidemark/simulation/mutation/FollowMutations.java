@@ -19,6 +19,16 @@ final class FollowMutations {
                     "Count it from when the catching up ended",
                     new Edit("SourceView", "caughtUp = start;", "caughtUp = Moment.now(scheduler);")),
             new Mutation(
+                    "resting-mark",
+                    "A read does without the sequencer only if the source has the mark that the table rests with",
+                    "Take any look for that",
+                    new Edit("SourceView", "look.resultNow().equals(after.leader().sourceMark())", "true")),
+            new Mutation(
+                    "resting-followed-mark",
+                    "A table rests with the mark of the look that it has followed",
+                    "Take that of a new look",
+                    new Edit("Follower", "last.head.mark()", "look().mark()")),
+            new Mutation(
                     "follow-confirmed",
                     "A sequencer that agrees with the source confirms that it still leads",
                     "Answer without that",

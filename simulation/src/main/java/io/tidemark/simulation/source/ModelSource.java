@@ -60,6 +60,7 @@ public final class ModelSource {
     private final NavigableMap<Long, Integer> placeByNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final LongSupplier nanos;
     private final Set<String> deleted = new HashSet<>();
+    private long looks;
     private boolean away;
     private boolean delta;
 
@@ -96,6 +97,11 @@ public final class ModelSource {
 
     boolean isDelta() {
         return delta;
+    }
+
+    /** Those that failed too. */
+    public long looks() {
+        return looks;
     }
 
     public void setAway(boolean isAway) {
@@ -177,6 +183,7 @@ public final class ModelSource {
     }
 
     SourceHead look() {
+        looks++;
         if (away) {
             throw ErrorCode.UNAVAILABLE.error("The catalog is away");
         }

@@ -31,6 +31,7 @@ public final class RandomRun {
     private final RowMaker rows;
     private final Retention retention;
     private final boolean followed;
+    private final boolean closesIdleTables;
     private final List<Client> users = new ArrayList<>();
 
     public RandomRun(World world) {
@@ -40,6 +41,7 @@ public final class RandomRun {
         retention = new Retention(dice.among(0, 2, 10, 3600), dice.among(3, 10, 30, 3600), dice.among(0, 5, 3600));
         Settings settings = tinySettings();
         followed = dice.chance(0.15);
+        closesIdleTables = settings.openTables() == 1;
         world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
@@ -116,6 +118,9 @@ public final class RandomRun {
         if (sourceWriter != null) {
             SourceReads reads = new SourceReads(cluster, director);
             reads.awaitLatest();
+            if (closesIdleTables) {
+                reads.restAndWake(sourceWriter);
+            }
             reads.awaitMending(sourceWriter);
         }
         new Ending(

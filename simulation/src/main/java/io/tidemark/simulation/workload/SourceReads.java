@@ -14,6 +14,7 @@ import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Dice;
+import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.state.Index;
@@ -26,6 +27,7 @@ import java.util.Optional;
 
 /** An analyst who knows the source: reads of its latest snapshot must be fresh, and those by id must be of that one. */
 final class SourceReads {
+    private static final int ROUNDS_OF_REST = 3;
     private static final Duration SLEEP = Duration.ofSeconds(5);
 
     private final Cluster cluster;
@@ -88,6 +90,42 @@ final class SourceReads {
                     ? List.of()
                     : List.of("behind");
         });
+    }
+
+    /** For a cluster that closes idle tables, once the faults are healed. Commits come as the table goes to rest, and while it does. */
+    void restAndWake(SourceWriter writer) {
+        for (int round = 0;
+                round < ROUNDS_OF_REST && Follower.isAtLevel4(cluster.oracle().state());
+                round++) {
+            client.process().sleep(dice.millis(0, 4000));
+            writer.step();
+            if (!awaitRest()) {
+                return;
+            }
+            cluster.world().reach(RarePath.FOLLOWED_TABLE_RESTED);
+            if (dice.nextBoolean()) {
+                writer.step();
+            }
+            if (dice.chance(0.2)) {
+                dice.oneOf(cluster.servers()).crash();
+            }
+            if (dice.nextBoolean()) {
+                Client.succeeds(this::step);
+            }
+            client.awaitNone("A table that nobody reads stays", () -> {
+                cluster.machines().forEach(Machine::restart);
+                return cluster.oracle().state().header().dropped() || caughtUp() ? List.of() : List.of("behind");
+            });
+        }
+    }
+
+    /** False if something keeps it awake, such as a pin whose reader has died. */
+    private boolean awaitRest() {
+        for (int i = 0; i < 120 && !cluster.oracle().state().leader().resting(); i++) {
+            cluster.machines().forEach(Machine::restart);
+            client.process().sleep(Duration.ofMillis(250));
+        }
+        return cluster.oracle().state().leader().resting();
     }
 
     /** For a table that has caught up. A verification must notice a difference, and the table must then be mended. */

@@ -44,6 +44,7 @@ public final class SimulatedProcess implements Scheduler {
     private long lostNanos;
     private long wallLagNanos;
     private int pauses;
+    private int threads;
     private boolean alive = true;
 
     public SimulatedProcess(World world, Faults faults, String name) {
@@ -59,6 +60,11 @@ public final class SimulatedProcess implements Scheduler {
 
     public boolean alive() {
         return alive;
+    }
+
+    /** Those that run or wait. */
+    public int threads() {
+        return threads;
     }
 
     /** No thread runs again, not even a {@code finally} block. Requests that were sent still arrive. */
@@ -126,6 +132,7 @@ public final class SimulatedProcess implements Scheduler {
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        threads++;
         wake(new Continuation(SCOPE, () -> {
             try {
                 result.complete(work.get());
@@ -136,6 +143,8 @@ public final class SimulatedProcess implements Scheduler {
                     throw e;
                 }
                 result.completeExceptionally(e);
+            } finally {
+                threads--;
             }
         }));
         return result;

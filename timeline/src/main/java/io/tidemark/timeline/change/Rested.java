@@ -1,13 +1,19 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
+import org.jspecify.annotations.Nullable;
 
-/** The sequencer leaves an idle table, which needs no other until a command or its upkeep comes. */
-public record Rested() implements Change {
+/**
+ * The sequencer leaves an idle table, which needs no other until a command or its upkeep comes.
+ *
+ * @param sourceMark see {@link Leader}
+ */
+public record Rested(@Since(4) @Nullable String sourceMark) implements Change {
     @Override
     public Verdict decide(TableState state) {
         if (!state.pins().isEmpty() || state.indexes().values().stream().anyMatch(Index::building)) {
@@ -18,7 +24,7 @@ public record Rested() implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.leader = new Leader("", draft.instant, true, draft.leader.lastTakeover());
+        draft.leader = new Leader("", draft.instant, true, draft.leader.lastTakeover(), sourceMark);
         draft.note(Event.Kind.REST, "");
     }
 }

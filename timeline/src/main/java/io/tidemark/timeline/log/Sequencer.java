@@ -29,12 +29,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends to one table's log, from its own fence until another server's. One thread decides a batch of changes, writes
- * it as one object, and only then publishes the state and replies. That thread is the table's lock.
+ * it as one object, and only then publishes the state and replies. That thread is the table's lock, and an idle
+ * table has none.
  */
 public final class Sequencer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int MAX_BATCH_CHANGES = 1024;
-    private static final Duration IDLE_WAIT = Duration.ofMinutes(1);
+    private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
 
     private record Request(
             Change change,
@@ -70,6 +71,7 @@ public final class Sequencer implements AutoCloseable {
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
+    private boolean hasThread = true;
     private OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile Head head;
     private volatile long longestWriteMillis;
@@ -139,6 +141,7 @@ public final class Sequencer implements AutoCloseable {
     public CompletableFuture<Outcome> submit(Change change, Duration patience) {
         Request request = new Request(
                 change, change.large() ? new EncodedChange(change) : null, Author.current(), new CompletableFuture<>());
+        boolean wasIdle;
         CompletableFuture<Void> sleeper;
         synchronized (this) {
             if (ended.isDone()) {
@@ -150,8 +153,14 @@ public final class Sequencer implements AutoCloseable {
             }
             queue.add(request);
             sleeper = wakeUp;
+            wasIdle = !hasThread;
+            hasThread = true;
         }
         sleeper.complete(null);
+        if (wasIdle) {
+            // A thread that the caller started would share the limits of its request.
+            scheduler.after(Duration.ZERO, this::run);
+        }
         return request.reply();
     }
 
@@ -182,19 +191,29 @@ public final class Sequencer implements AutoCloseable {
 
     private void run() {
         List<Request> batch = List.of();
+        boolean idle = false;
         try {
-            while (!ended.isDone()) {
+            while (!ended.isDone() && !idle) {
                 batch = nextBatch();
-                if (!batch.isEmpty() && !commit(batch)) {
+                if (batch.isEmpty()) {
+                    idle = leaveIfIdle();
+                } else if (!commit(batch)) {
                     break;
                 }
             }
         } catch (RuntimeException e) {
             LOG.warn("The sequencer of table {} stops", state().name(), e);
         } finally {
-            close();
-            batch.forEach(request -> request.reply().completeExceptionally(deposed()));
+            if (!idle) {
+                close();
+                batch.forEach(request -> request.reply().completeExceptionally(deposed()));
+            }
         }
+    }
+
+    private synchronized boolean leaveIfIdle() {
+        hasThread = !queue.isEmpty();
+        return !hasThread;
     }
 
     private List<Request> nextBatch() {

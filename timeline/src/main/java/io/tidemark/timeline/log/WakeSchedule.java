@@ -2,21 +2,41 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.SourceName;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each table next needs a server, so that servers need not hold the others. The name {@code catalog/@agenda/DUE-RANK-TABLE}
  * is the whole entry. An entry is deleted only once its table has one of a higher rank, so no crash leaves a table with none.
+ * That of a followed table that rests ends in {@code @MARK}, and its object holds the source's name.
  */
 public final class WakeSchedule {
     private static final String FOLDER = "catalog/@agenda/";
 
-    /** @param rank grows with the table's instant */
-    public record Entry(long dueMillis, long rank, String tableId) {
+    private static final StoredForm<SourceName> SOURCE = new StoredForm<>(new Envelope("TMAS", 1), SourceName.class);
+
+    /**
+     * @param rank grows with the table's instant
+     * @param sourceMark the table also needs a server once its source has another mark
+     */
+    public record Entry(
+            long dueMillis,
+            long rank,
+            String tableId,
+            @Nullable String sourceMark) {
+        public Entry(long dueMillis, long rank, String tableId) {
+            this(dueMillis, rank, tableId, null);
+        }
+
+        public boolean isAwake() {
+            return dueMillis == 0;
+        }
+
         /** For a table that has a sequencer, or is about to. */
         public static Entry awake(long rank, String tableId) {
             return new Entry(0, rank, tableId);
@@ -31,6 +51,14 @@ public final class WakeSchedule {
 
     public void add(Entry entry) {
         store.putIfAbsent(location(entry), new Envelope("TMAG", 1).seal(new byte[0]));
+    }
+
+    public void add(Entry marked, SourceName source) {
+        store.putIfAbsent(location(marked), SOURCE.encode(source));
+    }
+
+    public SourceName sourceOf(Entry marked) {
+        return SOURCE.decode(store.get(location(marked)), location(marked));
     }
 
     /** The entries of each table's highest rank, earliest first. It deletes the others. */
@@ -54,9 +82,15 @@ public final class WakeSchedule {
 
     private List<Entry> listed() {
         return store.list(FOLDER, Integer.MAX_VALUE).stream()
-                .map(object -> object.location().substring(FOLDER.length()).split("-", 3))
-                .map(words -> new Entry(Long.parseLong(words[0]), Long.parseLong(words[1]), words[2]))
+                .map(object -> parse(object.location().substring(FOLDER.length())))
                 .toList();
+    }
+
+    private static Entry parse(String name) {
+        String[] halves = name.split("@", 2);
+        String[] words = halves[0].split("-", 3);
+        return new Entry(
+                Long.parseLong(words[0]), Long.parseLong(words[1]), words[2], halves.length > 1 ? halves[1] : null);
     }
 
     private void delete(List<Entry> entries) {
@@ -67,6 +101,12 @@ public final class WakeSchedule {
 
     private static String location(Entry entry) {
         return String.format(
-                Locale.ROOT, "%s%013d-%d-%s", FOLDER, Math.max(0, entry.dueMillis()), entry.rank(), entry.tableId());
+                        Locale.ROOT,
+                        "%s%013d-%d-%s",
+                        FOLDER,
+                        Math.max(0, entry.dueMillis()),
+                        entry.rank(),
+                        entry.tableId())
+                + (entry.sourceMark() == null ? "" : "@" + entry.sourceMark());
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.state;
 
+import io.tidemark.core.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url empty before the first fence, after a hand-over, and while the table rests
  * @param resting its last sequencer left it with nothing to do, so no server takes it until there is
+ * @param sourceMark a resting table has nothing to follow while its source has this mark
  */
 public record Leader(
-        String url, long epoch, boolean resting, @Nullable Takeover lastTakeover) {
+        String url,
+        long epoch,
+        boolean resting,
+        @Nullable Takeover lastTakeover,
+        @Since(4) @Nullable String sourceMark) {
     /**
      * One sequencer's place going to the next.
      *
@@ -19,7 +25,7 @@ public record Leader(
     public record Takeover(long timeMillis, String from, String to, boolean handedOver) {}
 
     public Leader(String url, long epoch) {
-        this(url, epoch, false, null);
+        this(url, epoch, false, null, null);
     }
 
     /** Whether the table gets a sequencer only when one is needed. */
@@ -34,6 +40,6 @@ public record Leader(
         } else if (takeover != null && takeover.to().isEmpty()) {
             takeover = new Takeover(timeMillis, takeover.from(), next, true);
         }
-        return new Leader(next, instant, false, takeover);
+        return new Leader(next, instant, false, takeover, null);
     }
 }

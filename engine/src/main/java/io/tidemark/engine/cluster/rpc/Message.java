@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(Message.Forward.class),
     @JsonSubTypes.Type(Message.Ping.class),
+    @JsonSubTypes.Type(Message.PingAll.class),
     @JsonSubTypes.Type(Message.Wake.class),
     @JsonSubTypes.Type(Message.TryStores.class),
     @JsonSubTypes.Type(Message.AskHashes.class),
@@ -36,6 +37,16 @@ public sealed interface Message {
 
     /** Asks a sequencer whether it is well. The reply is its instant, so followers read the log only when it has grown. */
     record Ping(String tableId) implements Message {}
+
+    /** A {@link Ping} for several tables. The reply is {@link Instants}. */
+    @Since(PingAll.FEATURE_LEVEL)
+    record PingAll(List<String> tableIds) implements Message {
+        public static final int FEATURE_LEVEL = 4;
+    }
+
+    /** @param byTable of those that the receiver sequences */
+    @Since(PingAll.FEATURE_LEVEL)
+    record Instants(Map<String, Long> byTable) {}
 
     /** Asks the home of a sleeping table to become its sequencer. */
     record Wake(String tableId) implements Message {}

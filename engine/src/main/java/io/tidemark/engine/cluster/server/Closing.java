@@ -54,7 +54,7 @@ final class Closing {
         Duration least =
                 Duration.ofMillis(Math.max(settings.idleMillis(), settings.upkeepMillis() / CLOSINGS_PER_UPKEEP));
         Duration idle = table.usage().idleFor();
-        if (idle.compareTo(least) < 0 || table.wakeRequest().pending()) {
+        if (idle.compareTo(least) < 0 || table.watch().isAwaited()) {
             return false;
         }
         if (!table.timeline().loaded() || table.dropped()) {
@@ -62,18 +62,14 @@ final class Closing {
         }
         TableState state = table.known();
         Duration loadTime = Objects.requireNonNullElse(table.watch().loadTime(), Duration.ZERO);
-        boolean needed = table.takeovers().leadership().isPresent()
-                ? Hibernation.mustStayOpen(state)
-                        || table.takeovers()
-                                .leadership()
-                                .filter(leader -> leader.jobs().takesDigests())
-                                .isPresent()
+        boolean needed = table.takeovers().leadership().orElse(null) instanceof Leadership leader
+                ? Hibernation.mustStayOpen(leader) || leader.jobs().takesDigests()
                 : !state.leader().asleep()
                         && (state.leader().url().equals(host.url())
                                 || host.placement().keeps(state.id()));
         Duration patience =
                 Collections.max(List.of(loadTime.multipliedBy(IDLE_PER_LOAD_TIME), Hibernation.patienceFor(state)));
-        return !needed && idle.compareTo(patience) >= 0;
+        return !needed && !table.source().wasReadLately() && idle.compareTo(patience) >= 0;
     }
 
     private void close(long uses) {
@@ -91,11 +87,16 @@ final class Closing {
             return;
         }
         boolean tidied = hibernation.tidy(leading.get());
+        if (before.following() != null) {
+            leading.get().follower().lookBeforeResting();
+        }
         TableState after = table.known();
         // A round of compaction is bounded, so one that did something may have left more.
         boolean compacted = after.history().tailMap(before.instant(), false).values().stream()
                 .anyMatch(event -> event.kind() == Event.Kind.COMPACT);
-        if (!compacted && !Hibernation.mustStayOpen(after) && table.usage().closeUnlessUsedSince(uses)) {
+        if (!compacted
+                && !Hibernation.mustStayOpen(leading.get())
+                && table.usage().closeUnlessUsedSince(uses)) {
             try {
                 hibernation.leave(leading.get(), tidied);
             } finally {

@@ -10,6 +10,7 @@ import io.tidemark.timeline.log.WakeSchedule;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -30,8 +31,9 @@ record Hibernation(Host host, Timeline timeline) {
     private static final Duration LONGEST_RHYTHM = Duration.ofMinutes(2);
     private static final int MISSED_BEATS = 3;
 
-    static boolean mustStayOpen(TableState state) {
-        return state.following() != null
+    static boolean mustStayOpen(Leadership leadership) {
+        TableState state = leadership.term().state();
+        return (state.following() != null && !leadership.follower().mayRest())
                 || !state.pins().isEmpty()
                 || state.indexes().values().stream()
                         .anyMatch(index ->
@@ -54,7 +56,9 @@ record Hibernation(Host host, Timeline timeline) {
     /** The time to the next visit of a table whose upkeep has just been done. */
     static Duration pauseFor(TableState state) {
         Retention retention = state.header().retention();
-        long seconds = Math.min(retention.requestSeconds(), retention.eraseSeconds()) / VISITS_PER_PERIOD;
+        // A followed table takes no uploads.
+        long requestSeconds = state.following() == null ? retention.requestSeconds() : Long.MAX_VALUE;
+        long seconds = Math.min(requestSeconds, retention.eraseSeconds()) / VISITS_PER_PERIOD;
         if (work(state)
                 .findFirst()
                 .filter(last -> last.instant() > state.horizon())
@@ -69,7 +73,7 @@ record Hibernation(Host host, Timeline timeline) {
         Term term = leadership.term();
         return host.board().slots() > 0
                 && term.lifetime().attempt("Tidying table " + term.state().name(), () -> {
-                    leadership.jobs().compact(Effort.BACKGROUND);
+                    leadership.jobs().compactBeforeResting();
                     leadership.jobs().clean(term.state().header().retention(), Long.MAX_VALUE, Effort.BACKGROUND);
                     leadership.jobs().eraseIfDue();
                     term.confirmedState();
@@ -78,21 +82,27 @@ record Hibernation(Host host, Timeline timeline) {
 
     /** Cleanup times an Iceberg client's abandoned files in its own memory, so the table waits with them. */
     boolean awaitsClientFiles(TableState state) {
-        return host.node().store().list(state.paths().incoming(), Integer.MAX_VALUE).stream()
-                .anyMatch(file -> state.ledger().canStillCommit(file.location()));
+        return state.following() == null
+                && host.node().store().list(state.paths().incoming(), Integer.MAX_VALUE).stream()
+                        .anyMatch(file -> state.ledger().canStillCommit(file.location()));
     }
 
     /** The record comes first. After a crash in between, the wake schedule still has the table as awake. */
     void leave(Leadership leadership, boolean tidied) {
         Term term = leadership.term();
         Optional<Duration> forAges = leadership.jobs().visitForAges();
-        TableState state = term.record(new Rested()).state();
+        String mark = term.state().following() == null
+                ? null
+                : leadership.follower().stop().orElse(null);
+        TableState state = term.record(new Rested(mark)).state();
         term.sequencer().close();
         long now = term.scheduler().nowMillis();
         Duration pause = pauseFor(state);
         boolean indebted = state.indexes().values().stream()
                 .anyMatch(index -> !index.coverage().debt().isEmpty());
-        if ((!tidied || indebted) && pause.compareTo(VISIT_AFTER_TROUBLE) > 0) {
+        // A stalled server may yet give it its name.
+        boolean unnamed = state.following() != null && mark == null;
+        if ((!tidied || indebted || unnamed) && pause.compareTo(VISIT_AFTER_TROUBLE) > 0) {
             pause = VISIT_AFTER_TROUBLE;
         }
         if (forAges.isPresent()) {
@@ -102,7 +112,12 @@ record Hibernation(Host host, Timeline timeline) {
         // The log holds index values, and no sequencer will be there to trim it.
         Head head = timeline.known();
         timeline.log().keepOnlyACheckpoint(head);
-        host.wakeSchedule().add(new WakeSchedule.Entry(visit, state.instant(), state.id()));
+        WakeSchedule.Entry entry = new WakeSchedule.Entry(visit, state.instant(), state.id(), mark);
+        if (state.following() instanceof Following following) {
+            host.wakeSchedule().add(entry, following.source());
+        } else {
+            host.wakeSchedule().add(entry);
+        }
     }
 
     /** The next time by which a file with dead rows must be rewritten. */

@@ -79,7 +79,7 @@ final class HostedTable implements TableSource {
                 changes -> reader().expect(changes),
                 () -> takeovers().sequencerIsSilent());
         this.timeline = end.timeline();
-        this.takeovers = new TakeoverPolicy(host, end);
+        this.takeovers = new TakeoverPolicy(host, end, () -> watch().hasName());
         this.usage = new Usage(scheduler);
         this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, end, takeovers, wakeRequest);
@@ -98,14 +98,19 @@ final class HostedTable implements TableSource {
                             "Warming table " + id,
                             WARMING_INTERVAL,
                             () -> reader().keepWarm());
-            host.lifetime()
-                    .repeatWhile(() -> !released, "Following table " + id, TakeoverPolicy.PING_INTERVAL, this::follow);
+            followSoon();
         }
         return this;
     }
 
+    void followSoon() {
+        if (!watching.get()) {
+            scheduler.after(Duration.ZERO, () -> host.lifetime().attempt("Following table " + id, this::follow));
+        }
+    }
+
     private void follow() {
-        if (!released && watching.compareAndSet(false, true)) {
+        if (!released && host.lifetime().alive() && watching.compareAndSet(false, true)) {
             try {
                 watch.step();
             } finally {

@@ -7,16 +7,23 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that a server has open. A request or the wake schedule opens one, and idle ones are closed while there are many. */
 final class HostedTables {
     /** For each review, so that a thousand tables which fall due together are not all open at once. */
     private static final int VISITS_AT_ONCE = 4;
+
+    /** Likewise for tables that are awake, which may have lost their sequencer. */
+    private static final int AWAKE_OPENINGS_AT_ONCE = 32;
+
+    private static final int CLOSINGS_AT_ONCE = 64;
 
     private record Idle(HostedTable table, Duration time) {}
 
@@ -26,14 +33,19 @@ final class HostedTables {
     private final Host host;
     private final LostEntries lostEntries;
     private final KeptTimes keptTimes;
+    private final Pings pings;
+    private final RestingSources restingSources;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
     private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
     private final Deque<WakeSchedule.Entry> due = new ArrayDeque<>();
+    private final Deque<WakeSchedule.Entry> awake = new ArrayDeque<>();
 
     HostedTables(Host host) {
         this.host = host;
         this.keptTimes = new KeptTimes(host.node().store(), host.node().scheduler());
         this.lostEntries = new LostEntries(host);
+        this.pings = new Pings(host);
+        this.restingSources = new RestingSources(host, this::visit);
     }
 
     LostEntries lostEntries() {
@@ -76,6 +88,17 @@ final class HostedTables {
         return Optional.ofNullable(byId.get(id)).orElseThrow(TakeoverPolicy::notLeading);
     }
 
+    /** The instants of those that this server sequences. */
+    Map<String, Long> vouchFor(List<String> ids) {
+        Map<String, Long> instants = new LinkedHashMap<>();
+        for (String id : ids) {
+            if (byId.get(id) instanceof HostedTable table) {
+                table.takeovers().vouch().ifPresent(instant -> instants.put(id, instant));
+            }
+        }
+        return instants;
+    }
+
     void named(String name, String id) {
         idsByName.put(name, id);
     }
@@ -96,30 +119,43 @@ final class HostedTables {
     List<HostedTable> readAgenda() {
         host.liveNames().enterOlderTables();
         long now = host.node().scheduler().nowMillis();
-        List<WakeSchedule.Entry> agenda = host.wakeSchedule().current();
+        List<WakeSchedule.Entry> agenda = restingSources.readSchedule();
         lostEntries.restoreAgenda(agenda);
         List<WakeSchedule.Entry> mine = agenda.stream()
                 .filter(entry -> entry.dueMillis() <= now || entry.dueMillis() - now > IMPOSSIBLE_PAUSE.toMillis())
-                .filter(entry -> entry.dueMillis() == 0
+                .filter(entry -> entry.isAwake()
                         ? host.placement().keeps(entry.tableId())
                         : host.placement().isHome(entry.tableId()))
                 .toList();
         synchronized (due) {
             due.clear();
-            due.addAll(mine);
+            awake.clear();
+            mine.forEach(entry -> (entry.isAwake() ? awake : due).add(entry));
         }
-        return visit(Math.max(VISITS_AT_ONCE, host.node().settings().openTables() - byId.size()));
+        long room = Math.max(VISITS_AT_ONCE, host.node().settings().openTables() - byId.size());
+        List<HostedTable> opened = visit(awake, room);
+        return Stream.concat(opened.stream(), visit(due, room - opened.size()).stream())
+                .toList();
+    }
+
+    /** One beat for all tables. Only those that have something to do get a thread. */
+    void beat() {
+        pings.send(byId.values());
+        byId.values().stream().filter(table -> table.watch().needsStep()).forEach(HostedTable::followSoon);
+        restingSources.tick(Pings.INTERVAL);
     }
 
     void review() {
-        visit(VISITS_AT_ONCE);
-        long surplus = byId.size() - host.node().settings().openTables() + 1;
+        visit(awake, AWAKE_OPENINGS_AT_ONCE);
+        visit(due, VISITS_AT_ONCE);
+        long surplus =
+                Math.min(CLOSINGS_AT_ONCE, byId.size() - host.node().settings().openTables() + 1);
         List<Idle> longestFirst = byId.values().stream()
                 .map(table -> new Idle(table, table.usage().idleFor()))
                 .sorted(Comparator.comparing(Idle::time).reversed())
                 .toList();
         for (Idle idle : longestFirst) {
-            if ((surplus > 0 || idle.table().dropped())
+            if ((surplus > 0 || idle.table().dropped() || idle.table().watch().lacksName())
                     && idle.table().closing().beginIfIdle()) {
                 surplus--;
             }
@@ -137,12 +173,11 @@ final class HostedTables {
         }
     }
 
-    private List<HostedTable> visit(long mostOpenings) {
+    private List<HostedTable> visit(Deque<WakeSchedule.Entry> entries, long mostOpenings) {
         Deque<HostedTable> opened = new ArrayDeque<>();
-        while (opened.size() < mostOpenings && nextDue() instanceof WakeSchedule.Entry entry) {
+        while (opened.size() < mostOpenings && nextOf(entries) instanceof WakeSchedule.Entry entry) {
             boolean wasOpen = byId.containsKey(entry.tableId());
-            HostedTable table = open(entry.tableId());
-            table.watch().visit(entry);
+            HostedTable table = visit(entry);
             if (!wasOpen) {
                 opened.add(table);
             }
@@ -150,9 +185,16 @@ final class HostedTables {
         return List.copyOf(opened);
     }
 
-    private WakeSchedule.@Nullable Entry nextDue() {
+    private HostedTable visit(WakeSchedule.Entry entry) {
+        HostedTable table = open(entry.tableId());
+        table.watch().visit(entry);
+        table.followSoon();
+        return table;
+    }
+
+    private WakeSchedule.@Nullable Entry nextOf(Deque<WakeSchedule.Entry> entries) {
         synchronized (due) {
-            return due.poll();
+            return entries.poll();
         }
     }
 

@@ -36,7 +36,9 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -101,6 +103,7 @@ public final class Server implements AutoCloseable {
         this.forerunners = new ForerunnerRequests(node);
         this.dropsByName = new DropsByName(host, tables);
         this.directory = new ServerDirectory(node.store());
+        host.lifetime().repeat("Watching tables", Pings.INTERVAL, tables::beat);
     }
 
     /** Until this call the server follows its tables, but sequences none. */
@@ -250,6 +253,18 @@ public final class Server implements AutoCloseable {
         return tables.hosted(table.id()).source();
     }
 
+    /** By name, of the followed tables that this server sequences. Asking keeps none of them awake. */
+    public Map<String, Duration> lags() {
+        Map<String, Duration> lags = new TreeMap<>();
+        tables.loaded().stream()
+                .filter(table -> table.known().following() != null && !table.dropped())
+                .forEach(table -> table.takeovers()
+                        .leadership()
+                        .ifPresent(leader ->
+                                lags.put(table.known().name(), leader.follower().lag())));
+        return lags;
+    }
+
     public TableReader reader(String table) {
         queues.noteLookup();
         return open(table).reader();
@@ -387,7 +402,8 @@ public final class Server implements AutoCloseable {
             case Message.ToPanelist question -> host.panel().answer(question);
             case Message.TryStores question -> stepDown.canUse(question.stores());
             case Message.Ping ping ->
-                tables.alreadyHosted(ping.tableId()).takeovers().vouch();
+                tables.alreadyHosted(ping.tableId()).takeovers().vouch().orElseThrow(TakeoverPolicy::notLeading);
+            case Message.PingAll ping -> new Message.Instants(tables.vouchFor(ping.tableIds()));
             case Message.Wake wake -> {
                 tables.open(wake.tableId()).wakeRequest().callHere();
                 yield true;

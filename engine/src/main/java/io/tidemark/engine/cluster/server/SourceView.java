@@ -7,6 +7,7 @@ import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.follow.Findings;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.follow.SourceComparison;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
@@ -25,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class SourceView {
      */
     private static final Duration GAP_OF_CATCH_UPS = Sources.GAP_OF_LOOKS.plusMillis(2);
 
+    private static final int IDLE_TIMES_AFTER_A_READ = 60;
     private static final int MOST_INSTANTS_REMEMBERED = 1024;
 
     private final Host host;
@@ -190,6 +193,12 @@ public final class SourceView {
 
     /** Empty while the sequencer does not answer. */
     public Optional<Duration> lag() {
+        if (table.known().leader().sourceMark() != null) {
+            if (sinceCatchingUp(Sources.GAP_WHILE_IDLE).isEmpty()) {
+                scheduler.awaitDone(catchUps.next(), new FollowCommand.MeasureLag().timeout());
+            }
+            return sinceCatchingUp(Sources.GAP_WHILE_IDLE);
+        }
         try {
             return Optional.of(Duration.ofMillis(
                     table.execute(new FollowCommand.MeasureLag()).millis()));
@@ -198,8 +207,14 @@ public final class SourceView {
         }
     }
 
-    public Optional<Duration> lagIfSequencer() {
-        return table.takeovers().leadership().map(leader -> leader.follower().lag());
+    /** The next read should then not have to load the table. */
+    boolean wasReadLately() {
+        return sinceCatchingUp(Duration.ofMillis(host.node().settings().idleMillis() * IDLE_TIMES_AFTER_A_READ))
+                .isPresent();
+    }
+
+    private Optional<Duration> sinceCatchingUp(Duration longest) {
+        return Optional.ofNullable(caughtUp).map(last -> last.age(scheduler)).filter(age -> age.compareTo(longest) < 0);
     }
 
     /** Compares an instant with the source, and gives what that adds to the verification of an index. */
@@ -277,13 +292,38 @@ public final class SourceView {
 
     private long askToCatchUp() {
         Moment start = Moment.now(scheduler);
-        long instant = ask(new FollowCommand.CatchUp());
+        long instant = instantIfRestingAndCurrent().orElseGet(() -> ask(new FollowCommand.CatchUp()));
         caughtUp = start;
         reachedAt.put(instant, start);
         if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
             reachedAt.pollFirstEntry();
         }
         return instant;
+    }
+
+    /** A read of a resting table makes its own look, and needs no sequencer if the source is as the table left it. */
+    private OptionalLong instantIfRestingAndCurrent() {
+        TableState known = table.known();
+        if (known.leader().sourceMark() == null || !(known.following() instanceof Following following)) {
+            return OptionalLong.empty();
+        }
+        String behind = "Table '" + known.name() + "' cannot catch up with " + following.source() + ": ";
+        CompletableFuture<String> look = scheduler.fork(
+                () -> host.node().sources().look(following.source()).mark());
+        if (!scheduler.awaitDone(look, Follower.PATIENCE)) {
+            throw ErrorCode.UNAVAILABLE.error(behind + "it is still waiting for the catalog");
+        }
+        if (look.isCompletedExceptionally()) {
+            if (look.exceptionNow() instanceof TidemarkException away && away.code() == ErrorCode.UNAVAILABLE) {
+                throw ErrorCode.UNAVAILABLE.error(behind + away.getMessage(), away);
+            }
+            return OptionalLong.empty();
+        }
+        // After the look, since the table may have woken for a commit that the source has taken back.
+        TableState after = table.fresh();
+        return look.resultNow().equals(after.leader().sourceMark())
+                ? OptionalLong.of(after.instant())
+                : OptionalLong.empty();
     }
 
     private long ask(FollowCommand command) {

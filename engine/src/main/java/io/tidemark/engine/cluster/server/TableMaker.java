@@ -33,8 +33,9 @@ record TableMaker(Host host, HostedTables tables) {
         if (log.started()) {
             throw ErrorCode.UNAVAILABLE.error("Cannot tell whether table '" + name + "' was created: its id is in use");
         }
+        StagedTables staged = new StagedTables(host.node().store(), host.node().scheduler());
         if (!first.isEmpty()) {
-            new StagedTables(host.node().store(), host.node().scheduler()).add(header.id(), name);
+            staged.add(header.id(), name);
         }
         long now = host.node().scheduler().nowMillis();
         TableState empty = log.create(withFeatures(InputProperties.forNewTable(header)), now)
@@ -59,6 +60,9 @@ record TableMaker(Host host, HostedTables tables) {
         if (!host.liveNames().claim(new Catalog.Entry(name, vacancy.generation(), header.id()))) {
             table.drop(false);
             throw exists(name);
+        }
+        if (!first.isEmpty()) {
+            host.lifetime().attempt("Unstaging table " + name, () -> staged.remove(header.id(), name));
         }
         return table.fresh();
     }

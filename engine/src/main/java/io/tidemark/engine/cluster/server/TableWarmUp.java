@@ -21,7 +21,7 @@ record TableWarmUp(Host host, HostedTables tables) {
         while (!scheduler.awaitDone(warming, wait)
                 && othersLead()
                 && scheduler.since(startNanos).compareTo(LONGEST) < 0) {
-            wait = TakeoverPolicy.PING_INTERVAL;
+            wait = Pings.INTERVAL;
         }
     }
 

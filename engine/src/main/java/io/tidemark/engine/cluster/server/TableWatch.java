@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cleanup.KeptTimes;
 import io.tidemark.engine.cluster.panel.LogEnd;
@@ -7,9 +8,13 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.log.WakeSchedule;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** What a server does for an open table between requests: it sees to a sequencer when one is needed, and deletes a dropped table. */
@@ -19,6 +24,12 @@ final class TableWatch {
     private static final int PURGES = 15;
     /** A server that restarts loses the time that it has counted since its last visit. */
     private static final int MOST_DOUBLINGS_WHILE_KEPT = 7;
+
+    /** Each try of a damaged table may read all its pages. */
+    private static final int PAUSE_PER_FAILED_LOAD = 20;
+
+    /** The wake schedule is read every few seconds, so for a while it still shows a table as it was before its rest. */
+    private static final Duration SCHEDULES_DELAY = Duration.ofSeconds(20);
 
     private final Host host;
     private final Scheduler scheduler;
@@ -30,9 +41,15 @@ final class TableWatch {
     private volatile @Nullable Duration loadTime;
     private volatile long confirmedNanos;
     private volatile long agendaRank;
-    private boolean seenAlive;
+    private volatile boolean seenAlive;
+    private volatile long nextLoadNanos;
+    private volatile boolean named;
+
+    /** A visit that has yet to be judged by the table's state. */
+    private final AtomicBoolean visitPending = new AtomicBoolean();
+
     private long announcedEpoch = -1;
-    private volatile boolean visited;
+
     private volatile boolean nameChecked;
 
     TableWatch(Host host, HostedTables tables, LogEnd end, TakeoverPolicy takeovers, WakeRequest wakeRequest) {
@@ -44,6 +61,7 @@ final class TableWatch {
         this.takeovers = takeovers;
         this.wakeRequest = wakeRequest;
         this.confirmedNanos = scheduler.nanoTime();
+        this.nextLoadNanos = confirmedNanos;
     }
 
     /** Null until the table has been loaded. */
@@ -54,22 +72,61 @@ final class TableWatch {
 
     void visit(WakeSchedule.Entry due) {
         agendaRank = Math.max(agendaRank, due.rank());
-        visited = true;
-        TableState state = timeline.loaded() ? timeline.known().state() : null;
-        if (state == null || state.leader().asleep() || state.header().dropped()) {
-            wakeRequest.callHome();
+
+        visitPending.set(true);
+    }
+
+    boolean isAwaited() {
+        return visitPending.get() || wakeRequest.pending();
+    }
+
+    /** Whether a visit has found that it follows a source and has no name, as far as is known. */
+    boolean lacksName() {
+        return nameChecked && !named && timeline.known().state().following() != null;
+    }
+
+    /** Asks the store until it has. */
+    boolean hasName() {
+        named = named || host.liveNames().list(timeline);
+        return named;
+    }
+
+    /** Whether {@link #step} has something to do that no ping will tell of. It makes no request. */
+    boolean needsStep() {
+        if (!timeline.loaded()) {
+            return scheduler.nanoTime() - nextLoadNanos >= 0;
         }
+        TableState state = timeline.known().state();
+        if (isAwaited() || seenAlive == state.header().dropped()) {
+            return true;
+        }
+        return seenAlive
+                && !state.leader().asleep()
+                && (!takeovers.isCalm()
+                        || (takeovers.leadership().isPresent()
+                                && host.placement().membership().agreedLevel()
+                                        > state.header().level()));
     }
 
     /** The wake schedule knows a table only by its id. */
     TableState load() {
         long startNanos = scheduler.nanoTime();
-        TableState state = timeline.known().state();
+        TableState state;
+        try {
+            state = timeline.known().state();
+        } catch (DamagedObjectException damage) {
+            Duration pause = scheduler.since(startNanos).multipliedBy(PAUSE_PER_FAILED_LOAD);
+            nextLoadNanos = scheduler.nanoTime()
+                    + Collections.min(List.of(pause, Duration.ofMinutes(1))).toNanos();
+            throw damage;
+        }
         if (loadTime == null) {
             loadTime = scheduler.since(startNanos);
         }
-        if (visited && !nameChecked && !state.header().dropped()) {
-            if (host.liveNames().list(timeline)) {
+        if (visitPending.get()
+                && (!nameChecked || lacksName())
+                && !state.header().dropped()) {
+            if (hasName()) {
                 tables.named(state.name(), state.id());
             }
             nameChecked = true;
@@ -81,7 +138,7 @@ final class TableWatch {
     TableState recent() {
         TableState known = timeline.known().state();
         long now = scheduler.nanoTime();
-        if (!known.leader().asleep() || now - confirmedNanos < TakeoverPolicy.PING_INTERVAL.toNanos()) {
+        if (!known.leader().asleep() || now - confirmedNanos < Pings.INTERVAL.toNanos()) {
             return known;
         }
         TableState fresh = end.latest().state();
@@ -89,9 +146,15 @@ final class TableWatch {
         return fresh;
     }
 
-    /** Called again and again, by one thread at a time. */
+    /** For one thread at a time. */
     void step() {
+        boolean visited = visitPending.get();
         TableState state = load();
+        if (visited
+                && visitPending.getAndSet(false)
+                && (state.header().dropped() || (state.leader().asleep() && !hasJustRested(state)))) {
+            wakeRequest.callHome();
+        }
         if (state.header().dropped()) {
             if (seenAlive || wakeRequest.pending()) {
                 purge(state);
@@ -106,6 +169,13 @@ final class TableWatch {
             takeovers.watch();
             takeovers.leadership().ifPresent(this::lead);
         }
+    }
+
+    /** After the visit's entry was made. If its sequencer died before it made the next, a later visit wakes the table. */
+    private boolean hasJustRested(TableState state) {
+        return state.leader().epoch() > agendaRank
+                && state.history().get(state.leader().epoch()) instanceof Event rest
+                && Math.abs(scheduler.nowMillis() - rest.timeMillis()) < SCHEDULES_DELAY.toMillis();
     }
 
     private void wakeIfCalled(TableState state) {

@@ -6,7 +6,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cluster.panel.LogEnd;
-import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.LevelRaised;
@@ -14,12 +13,15 @@ import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,18 +30,19 @@ import org.slf4j.LoggerFactory;
  * Decides when this server tries to become a table's sequencer. That only affects speed: the fence decides who is one.
  */
 final class TakeoverPolicy {
-    static final Duration PING_INTERVAL = Duration.ofMillis(200);
 
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverPolicy.class);
-    private static final Duration PING_TIMEOUT = Duration.ofMillis(600);
+
     private static final Duration SILENCE = Duration.ofMillis(1250);
     /**
      * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
      * silence is borne for longer, which leaves time for a last ping and the fence within the promised 8 s.
      */
     private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(6500);
-    /** A reply this late is a miss, but shows that a sequencer which still writes can be reached. */
-    private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
+
+    /** A log that has not grown for this long has stopped. */
+    private static final Duration STILL_LOG = Duration.ofMillis(800);
+
     /** By then a server that is able to has taken over. */
     private static final Duration LONGEST_SUCCESSION = Duration.ofSeconds(2);
     /** Far too short for a takeover, but a read that can do without the sequencer waits no longer for it. */
@@ -57,6 +60,11 @@ final class TakeoverPolicy {
     private final Host host;
     private final LogEnd logEnd;
     private final Timeline timeline;
+    private final BooleanSupplier hasName;
+
+    /** An instant that the sequencer has named and this server has yet to reach, or zero. */
+    private final AtomicLong toReach = new AtomicLong();
+
     private volatile @Nullable Leadership leadership;
     private volatile CompletableFuture<Boolean> nextTerm = new CompletableFuture<>();
     private volatile long ownEpoch = -1;
@@ -66,13 +74,16 @@ final class TakeoverPolicy {
     private volatile @Nullable Long vouchedNanos;
     private volatile @Nullable Unanswered unanswered;
     private int misses;
-    private long slotAtLastMiss;
+    private volatile long slotLastSeen;
+    private long grewNanos;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
     private int unansweredTakeovers;
 
-    TakeoverPolicy(Host host, LogEnd logEnd) {
+    TakeoverPolicy(Host host, LogEnd logEnd, BooleanSupplier hasName) {
+        this.hasName = hasName;
         this.host = host;
         this.logEnd = logEnd;
+        this.grewNanos = host.node().scheduler().nanoTime();
         this.timeline = logEnd.timeline();
     }
 
@@ -87,17 +98,15 @@ final class TakeoverPolicy {
     }
 
     /** The reply to a ping. A sequencer that cannot write is as good as none. One that misses its own commits keeps its place. */
-    long vouch() {
+    Optional<Long> vouch() {
         OptionalLong lost = timeline.lostInstant();
         if (lost.isPresent()) {
-            return lost.getAsLong();
+            return Optional.of(lost.getAsLong());
         }
         return leadership()
                 .map(own -> own.term().sequencer())
                 .filter(sequencer -> sequencer.stalledFor().compareTo(LONGEST_STALL) < 0)
-                .orElseThrow(TakeoverPolicy::notLeading)
-                .state()
-                .instant();
+                .map(sequencer -> sequencer.state().instant());
     }
 
     /** Whether another server has lately answered as the sequencer. */
@@ -141,65 +150,132 @@ final class TakeoverPolicy {
                 && !head.state().header().dropped();
     }
 
-    /** Called again and again by one thread. */
+    /** The one to ping. */
+    Optional<Leader> otherSequencer() {
+        if (!timeline.loaded()) {
+            return Optional.empty();
+        }
+        TableState state = timeline.known().state();
+        return Optional.of(state.leader())
+                .filter(leader -> !isVacant(leader) && !state.header().dropped());
+    }
+
+    /** Whether {@link #watch} has nothing to do until a ping says so. */
+    boolean isCalm() {
+        Leader leader = timeline.known().state().leader();
+        return leadsAs(leader) || (leadership().isEmpty() && !isVacant(leader));
+    }
+
+    synchronized void notePing(Leader leader) {
+        if (watches(leader) && !(unanswered instanceof Unanswered earlier && earlier.epoch() == leader.epoch())) {
+            unanswered = new Unanswered(leader.epoch(), host.node().scheduler().nanoTime());
+        }
+    }
+
+    /** However late. */
+    void noteReply() {
+        repliedNanos = host.node().scheduler().nanoTime();
+        unanswered = null;
+    }
+
+    /** Returns whether the log has grown. */
+    boolean noteVouched(Leader leader, long instant) {
+        synchronized (this) {
+            if (watches(leader)) {
+                heardNanos = host.node().scheduler().nanoTime();
+                vouchedNanos = heardNanos;
+                misses = 0;
+                unansweredTakeovers = 0;
+            }
+        }
+        if (timeline.known().state().instant() >= instant) {
+            slotLastSeen = timeline.known().slot();
+            logEnd.reach(instant);
+            return false;
+        }
+        toReach.set(instant);
+        return true;
+    }
+
+    /** Returns whether a takeover has been due for that long. */
+    synchronized boolean noteMiss(Leader leader, Duration delay) {
+        if (watches(leader)) {
+            misses++;
+        }
+        return isOutOfPatience(delay);
+    }
+
+    /** For one thread at a time. */
     void watch() {
         Leader leader = timeline.known().state().leader();
-        if (leader.epoch() == ownEpoch
-                && leadership().isPresent()
-                && host.candidacy().unfitness().isEmpty()) {
+        if (leadsAs(leader)) {
             return;
         }
         resign();
-        Scheduler scheduler = host.node().scheduler();
-        if (leader.epoch() != watchedEpoch) {
-            watchedEpoch = leader.epoch();
-            heardNanos = scheduler.nanoTime();
-            repliedNanos = heardNanos;
-            misses = 0;
+        boolean vacant = isVacant(leader);
+        long vouched = toReach.getAndSet(0);
+        if (vouched > 0) {
+            logEnd.reach(vouched);
         }
-        boolean vacant = leader.url().isEmpty() || leader.url().equals(host.url());
-        if (!vacant && ping(leader)) {
+        if (!vacant && !hasMissed(leader)) {
             return;
         }
+        Scheduler scheduler = host.node().scheduler();
+        Duration untilStill = STILL_LOG.minus(scheduler.since(grewNanos));
+        if (!vacant && untilStill.isPositive() && isOutOfPatience(Duration.ZERO) && mayBeBusy()) {
+            scheduler.sleep(untilStill);
+        }
         Head end = timeline.freshAndWhole();
-        Duration patience = Collections.min(List.of(
-                SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), SILENCE_WHILE_WRITING));
-        Duration silence = scheduler.since(heardNanos);
-        boolean busy =
-                end.slot() > slotAtLastMiss && scheduler.since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
-        slotAtLastMiss = end.slot();
-        boolean silent = misses >= MISSES && silence.compareTo(patience) >= 0 && !busy;
+        boolean busy = end.slot() > slotLastSeen && mayBeBusy();
+        if (busy) {
+            grewNanos = scheduler.nanoTime();
+        }
+        slotLastSeen = end.slot();
+        boolean silent = isOutOfPatience(Duration.ZERO) && !busy;
         boolean handedOver =
                 end.state().leader().url().isEmpty() && !end.state().leader().resting();
         boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
         if (due && host.candidacy().stands() && !end.state().header().dropped()) {
             takeOver(end);
-            unansweredTakeovers += vacant || handedOver ? 0 : 1;
+            synchronized (this) {
+                unansweredTakeovers += vacant || handedOver ? 0 : 1;
+            }
         }
     }
 
-    private boolean ping(Leader leader) {
-        Scheduler scheduler = host.node().scheduler();
-        if (!(unanswered instanceof Unanswered earlier && earlier.epoch() == leader.epoch())) {
-            unanswered = new Unanswered(leader.epoch(), scheduler.nanoTime());
+    private boolean mayBeBusy() {
+        return host.node().scheduler().since(repliedNanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+    }
+
+    private boolean leadsAs(Leader leader) {
+        return leader.epoch() == ownEpoch
+                && leadership().isPresent()
+                && host.candidacy().unfitness().isEmpty();
+    }
+
+    private boolean isVacant(Leader leader) {
+        return leader.url().isEmpty() || leader.url().equals(host.url());
+    }
+
+    /** Starts the count anew for a later sequencer, and returns false for an earlier one. */
+    private synchronized boolean watches(Leader leader) {
+        if (leader.epoch() > watchedEpoch) {
+            watchedEpoch = leader.epoch();
+            heardNanos = host.node().scheduler().nanoTime();
+            repliedNanos = heardNanos;
+            misses = 0;
         }
-        CompletableFuture<Long> reply = scheduler.fork(() -> {
-            long instant = new Message.Ping(timeline.known().state().id())
-                    .send(host.node().transport(), leader.url(), LATEST_REPLY, Long.class);
-            repliedNanos = scheduler.nanoTime();
-            unanswered = null;
-            return instant;
-        });
-        if (!scheduler.awaitDone(reply, PING_TIMEOUT) || reply.isCompletedExceptionally()) {
-            misses++;
-            return false;
-        }
-        heardNanos = scheduler.nanoTime();
-        vouchedNanos = heardNanos;
-        misses = 0;
-        unansweredTakeovers = 0;
-        logEnd.reach(scheduler.await(reply));
-        return true;
+        return leader.epoch() == watchedEpoch;
+    }
+
+    private synchronized boolean hasMissed(Leader leader) {
+        return watches(leader) && misses > 0;
+    }
+
+    private synchronized boolean isOutOfPatience(Duration delay) {
+        Duration patience = Collections.min(List.of(
+                SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), SILENCE_WHILE_WRITING));
+        return misses >= MISSES && host.node().scheduler().since(heardNanos).compareTo(patience.plus(delay)) >= 0;
     }
 
     /** A sequencer that still writes wins most races for the next slot. */
@@ -234,7 +310,8 @@ final class TakeoverPolicy {
                 host.imports(),
                 host.hashes(),
                 host.entries(),
-                host.fileRoom());
+                host.fileRoom(),
+                hasName);
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();

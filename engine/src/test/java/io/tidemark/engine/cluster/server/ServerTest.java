@@ -119,7 +119,7 @@ class ServerTest {
 
         restarted.openTables();
         restarted.warmUp();
-        scheduler.sleep(TakeoverPolicy.PING_INTERVAL.multipliedBy(3));
+        scheduler.sleep(Pings.INTERVAL.multipliedBy(3));
         assertThat(restarted.sequences("t")).isFalse();
 
         restarted.start();

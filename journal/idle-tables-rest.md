@@ -1,0 +1,41 @@
+# Idle followed tables rest
+
+**The problem.** In 0.4.0, 1,500 idle followed tables took 3.6 cores, 1,500 threads a server and 2,951 catalog requests a second. Each had a sequencer's thread, five pings and two polls a second, and none could rest.
+
+## The options
+
+| Option | For 5,000 tables | |
+| --- | --- | --- |
+| Keep all awake, and make that cheap | Cleanup alone is about 200 requests a second, each table stays on two heaps, and a server's death is 2,500 fences (arithmetic) | Built too, since hundreds are awake under load. `open_tables` chooses it. |
+| Rest, and visit each table every 30 s | A wake and a rest are 140 store requests, so 23,000 a second (arithmetic) | Not built |
+| **Rest with a mark of the source, and compare marks with no table open** | 167 looks a second | Taken |
+
+The mark is in the name of the agenda's entry, so the listing that servers make anyway brings it. A table's turn in the 30 s comes from its id and the clock. So a dead server's tables need no takeover at all: the next home looks at the same times.
+
+**Reads.** Waking a table for each read would have been plainly safe, but costs a fence where 0.4.0 had none. So a read compares marks itself. That makes the mark a matter of safety, with two rules:
+it is that of the last look that was *followed*, taken once the follower has stopped, and the read takes the state after its look. The mutations are `resting-mark` and `resting-followed-mark`.
+The order of look and state has none. It matters only if a catalog returns to the very same metadata, which the model's rollback never does.
+
+**Polling.** I first meant the gap to be a share of the time since the last commit. For 5 s at p99 on a table that commits each 30 s, that share is a 32nd, and each lone commit then costs over 100 looks, or 2,000 a second under the skew (arithmetic).
+The mean gap of the last eight commits tells a busy table from a lone commit, and took about 700 a second.
+The price is that a resting table is known to be busy only from its second commit on.
+
+**A failing catalog.** Waking each table whose look fails would turn an outage into a storm. But if none wakes, no metric shows the outage. So one a minute wakes. One failed look is up to four requests, so it misses four turns.
+
+## Figures
+
+`tidemark bench tables`: 5,000 tables in a SQLite catalog, on a folder. Two servers, a worker and the writers shared 3 cores of a busy machine.
+In the first run, idle took 0.18 cores, 55 threads a server and 167 looks a second.
+
+## What else turned up
+
+- The first idle run made 145 store requests a second, nearly all within one second. I put that down to the five-minute round of staged creations, which deleted their entries one by one. Each `follow` also listed them all, which was a quarter of a server's samples. An entry now goes when its table gets its name.
+- A scrape of `/metrics` counted as a use of each followed table, and so would have kept all awake.
+- A standby visits by a listing that is up to 10 s old, and would have woken a table that had just rested.
+- The background comparison was due 5 to 15 minutes into a term, which a table that rests never reaches. A small one is now compared before it rests, once in each retention.
+- With shared pings, two readings of a silent sequencer's log could follow each other at once, and a busy one seemed to have stopped. `SuccessionTest` caught that. The gap had been a side effect of the old loop, and is now a rule.
+- A table that had lost both copies of a page was loaded again five times a second, with all its other pages. It now pauses for 20 times as long as the try took.
+
+**Left.** A server keeps the last metadata of each source that it looks at. A table whose source has a `problem` stays awake.
+
+**Tests.** `IdleTablesTest` holds the budget, and `SourceReads.restAndWake` is in the random runs.
