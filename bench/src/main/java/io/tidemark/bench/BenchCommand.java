@@ -25,6 +25,7 @@ import picocli.CommandLine.Command;
             JobCommand.class,
             OperationsCommand.class,
             MetadataCommand.class,
-            FilesCommand.class
+            FilesCommand.class,
+            TablesCommand.class
         })
 public final class BenchCommand {}

@@ -41,7 +41,7 @@ class ArchitectureTest {
         "iceberg, core store format timeline engine iceberg",
         "delta, core store format timeline engine delta",
         "node, core store format timeline engine iceberg delta node",
-        "bench, core minio store format engine client node bench",
+        "bench, core minio store format timeline engine client node bench",
         "bench.model, core format client bench",
         "bench.workload, core format bench",
         "timeline.state, core store format timeline.state",

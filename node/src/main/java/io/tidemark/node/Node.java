@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
@@ -203,12 +204,17 @@ public final class Node implements AutoCloseable {
         }
         ReadCache cache = new ReadCache(scheduler, options.cacheBytes());
         metrics.watch(counted, cache);
+
         IcebergSources sources = new IcebergSources(
                 catalogs,
                 store,
                 catalog -> imports.forSources(location -> places.has(catalog, location)),
                 scheduler,
                 places::note);
+
+        FunctionCounter.builder(IcebergSources.LOADS, sources, IcebergSources::loads)
+                .register(metrics.registry());
+
         stops.push(sources::close);
         NodeContext context = new NodeContext(scheduler, store, cache, transport, metrics.registry(), settings)
                 .following(new DeltaSources(sources, store, imports.forSources(_ -> false), scheduler, cache));

@@ -26,6 +26,7 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A folder of one-row files that takes little disk. Every thousandth has its own number as its {@code id}. The others have
@@ -58,16 +59,7 @@ public record LinkedLake(Path folder, int files) {
 
     /** Makes an Iceberg table of the files with Iceberg's library, and returns its name. */
     public String register(String catalogName, String catalogUri) {
-        try (JdbcCatalog catalog = new JdbcCatalog(_ -> new LocalFiles(), null, true)) {
-            catalog.initialize(
-                    catalogName,
-                    Map.of(
-                            "jdbc.schema-version",
-                            "V1",
-                            CatalogProperties.URI,
-                            catalogUri,
-                            CatalogProperties.WAREHOUSE_LOCATION,
-                            folder.toString()));
+        try (JdbcCatalog catalog = catalogAt(catalogName, catalogUri, folder)) {
             TableIdentifier name = TableIdentifier.of("logistics", "linked");
             // About 10,000 entries each, as a real table's have with their statistics.
             Table table = catalog.buildTable(
@@ -87,6 +79,20 @@ public record LinkedLake(Path folder, int files) {
             }
             return name.toString();
         }
+    }
+
+    static JdbcCatalog catalogAt(String name, String uri, Path warehouse) {
+        JdbcCatalog catalog = new JdbcCatalog(_ -> new LocalFiles(), null, true);
+        catalog.initialize(
+                name,
+                Map.of(
+                        "jdbc.schema-version",
+                        "V1",
+                        CatalogProperties.URI,
+                        uri,
+                        CatalogProperties.WAREHOUSE_LOCATION,
+                        warehouse.toString()));
+        return catalog;
     }
 
     public List<Integer> startsOf(int groupSize) {
@@ -111,10 +117,14 @@ public record LinkedLake(Path folder, int files) {
     }
 
     private static byte[] bytesOf(int file) {
+        return fileWith(file % FILES_PER_ID == 0 ? Long.valueOf(file) : null);
+    }
+
+    static byte[] fileWith(@Nullable Long id) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer =
                 new ParquetWriter(Schemas.create(COLUMNS, List.of()).columns(), bytes);
-        writer.write(new Object[] {file % FILES_PER_ID == 0 ? Long.valueOf(file) : null});
+        writer.write(new Object[] {id});
         writer.finish("");
         return bytes.toByteArray();
     }

@@ -20,6 +20,7 @@ public final class UsageMeter {
     public static final String SERVERS = "Servers";
     public static final String WORKERS = "Workers";
     private static final int PARALLEL_READS = 64;
+    private static final String CATALOG_LOADS = "/catalog_loads";
 
     private record Process(URI url, long pid) {}
 
@@ -91,6 +92,19 @@ public final class UsageMeter {
                 .sum();
     }
 
+    /** As of the last {@link #read}. Releases before 0.5.0 give neither this nor their threads. */
+    public long catalogLoads() {
+        return (long) growth(List.copyOf(last.keySet()), CATALOG_LOADS).sum();
+    }
+
+    public int mostServerThreads() {
+        return last.entrySet().stream()
+                .filter(process -> servers.contains(process.getKey().url()))
+                .mapToInt(process -> process.getValue().path("threads").asInt())
+                .max()
+                .orElse(0);
+    }
+
     private JobCosts.Cost cost(Process process, String cpuSeconds, String requests, String bytes) {
         List<Process> one = List.of(process);
         return new JobCosts.Cost(
@@ -125,6 +139,9 @@ public final class UsageMeter {
             return 0;
         }
         // A job is listed once it has run.
-        return (counter.startsWith("/jobs/") ? stats.at(counter) : stats.requiredAt(counter)).asDouble();
+        return (counter.startsWith("/jobs/") || counter.equals(CATALOG_LOADS)
+                        ? stats.at(counter)
+                        : stats.requiredAt(counter))
+                .asDouble();
     }
 }

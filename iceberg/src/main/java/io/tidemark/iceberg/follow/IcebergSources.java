@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -45,6 +46,8 @@ import org.apache.iceberg.exceptions.ServiceUnavailableException;
 
 /** A node's catalogs. Concurrent looks at one table share a request. */
 public final class IcebergSources implements Sources, AutoCloseable {
+    public static final String LOADS = "tidemark.catalog.loads";
+
     private static final int NEWEST_FORMAT_VERSION = 3;
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
@@ -56,6 +59,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private final ObjectStore ownStore;
     private final Function<String, ImportPolicy> policies;
     private final String registration;
+    private final LongAdder loads = new LongAdder();
     private final BiConsumer<SourceName, TableMetadata> onLoad;
     private final Map<String, SourceCatalog> catalogs = new TreeMap<>();
     private final Map<SourceName, Looks<TableMetadata>> looks = new ConcurrentHashMap<>();
@@ -165,6 +169,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
         }
     }
 
+    /** How often a catalog has been asked for a table. */
+    public long loads() {
+        return loads.sum();
+    }
+
     /** Reads what a followed table may. */
     public StoreFileIO io(TableState table) {
         return guarded(Objects.requireNonNull(table.following()).source().catalog(), ownStore);
@@ -213,9 +222,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private TableMetadata load(SourceCatalog catalog, SourceName name) {
         CompletableFuture<TableMetadata> loading = scheduler.fork(() -> {
             try {
+                loads.increment();
                 return catalog.load(name);
             } catch (RuntimeException first) {
                 // The connection may have been idle too long, or the source's cleanup has just taken the metadata file.
+                loads.increment();
                 return catalog.load(name);
             }
         });

@@ -5,6 +5,7 @@ import io.tidemark.core.JobCosts;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.PieceExchange;
+import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
@@ -14,6 +15,7 @@ import io.tidemark.node.metrics.ProcessUsage;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +47,11 @@ public record ProcessRoutes(
                 .put("cpu_seconds", ProcessUsage.cpuSeconds())
                 .put("peak_memory_bytes", ProcessUsage.peakMemoryBytes())
                 .put("heap_used_bytes", ProcessUsage.heapUsedBytes())
+                .put("threads", ManagementFactory.getThreadMXBean().getThreadCount())
+                .put("catalog_loads", (long) metrics.registry()
+                        .get(IcebergSources.LOADS)
+                        .functionCounter()
+                        .count())
                 .put("cache_bytes", cache.usedBytes())
                 .putPOJO("jobs", JobCosts.totals())
                 .put("backfill_rows", (long)

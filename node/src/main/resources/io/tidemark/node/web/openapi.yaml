@@ -1182,6 +1182,8 @@ components:
         cpu_seconds: {type: number}
         peak_memory_bytes: {$ref: "#/components/schemas/Long"}
         heap_used_bytes: {$ref: "#/components/schemas/Long"}
+        threads: {type: integer}
+        catalog_loads: {$ref: "#/components/schemas/Long"}
         cache_bytes: {$ref: "#/components/schemas/Long"}
         jobs:
           type: object
