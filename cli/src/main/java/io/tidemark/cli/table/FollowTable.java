@@ -3,18 +3,15 @@ package io.tidemark.cli.table;
 import io.tidemark.cli.common.Durations;
 import io.tidemark.cli.common.TableBoundCommand;
 import io.tidemark.cli.common.Words;
-import io.tidemark.cli.index.ProgressBar;
+import io.tidemark.cli.index.TakeInBar;
 import io.tidemark.client.Table;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +46,9 @@ public final class FollowTable extends TableBoundCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        TableInfo info = followWithProgress(client, table.name()).info();
+        TableInfo info = new TakeInBar(client, terminal())
+                .during("/v1/follows/", table.name(), () -> follow(client, table.name()))
+                .info();
         report(info, () -> {
             terminal()
                     .println(Words.printable("Table " + info.name() + " follows " + (delta == null ? source : delta)
@@ -59,30 +58,6 @@ public final class FollowTable extends TableBoundCommand {
                             + "\n");
             ShowTable.printColumns(terminal(), info);
         });
-    }
-
-    private Table followWithProgress(TidemarkClient client, String name) {
-        ProgressBar bar = new ProgressBar(terminal());
-        try (SystemScheduler scheduler = new SystemScheduler()) {
-            CompletableFuture<Table> made = scheduler.fork(() -> follow(client, name));
-            while (!scheduler.awaitDone(made, Duration.ofSeconds(1))) {
-                // Only the request itself can fail the command, or keep it waiting.
-                var asked = scheduler.fork(() -> client.followProgress(name));
-                scheduler.awaitDone(CompletableFuture.anyOf(made, asked), Duration.ofDays(1));
-                if (asked.state() == Future.State.SUCCESS
-                        && asked.resultNow() instanceof TidemarkClient.FollowProgress(long taken, long expected)
-                        && expected > 0) {
-                    bar.show(
-                            (int) (100 * taken / expected),
-                            "taking in",
-                            " " + Words.count(expected, "file"),
-                            scheduler.nanoTime());
-                }
-            }
-            return scheduler.await(made);
-        } finally {
-            bar.clear();
-        }
     }
 
     private Table follow(TidemarkClient client, String name) {

@@ -2,6 +2,7 @@ package io.tidemark.cli.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.Words;
+import io.tidemark.cli.index.TakeInBar;
 import io.tidemark.cli.table.NewTableOptions;
 import io.tidemark.client.CommitOutcome;
 import io.tidemark.client.Table;
@@ -67,14 +68,8 @@ public final class ImportCommand extends CommittingCommand {
             reportImport(info, instant, false, "No new files: " + table.name() + " has taken them all before");
             return;
         }
-        CommitOutcome.Done done;
-        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
-            done = commit(requestId -> importWhole(client, table, "iceberg", requestId));
-        } else if (create && needsAllFooters(uris)) {
-            done = commit(requestId -> importWhole(client, table, "parquet", requestId));
-        } else {
-            done = importFiles(client, table, uris, create);
-        }
+        CommitOutcome.Done done = new TakeInBar(client, terminal())
+                .during("/v1/imports/", table.name(), () -> takeIn(client, table, uris, create));
         if (done.repeated()) {
             reportRepeat(done.instant());
             return;
@@ -83,6 +78,15 @@ public final class ImportCommand extends CommittingCommand {
                 ? "Created " + table.name() + " and imported"
                 : "Imported " + Words.count(uris.size(), "new file") + " into " + table.name();
         reportImport(table.info(), done.instant(), create, what + " at instant " + done.instant());
+    }
+
+    private CommitOutcome.Done takeIn(TidemarkClient client, Table table, List<String> uris, boolean create) {
+        if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
+            return commit(requestId -> importWhole(client, table, "iceberg", requestId));
+        }
+        return create && needsAllFooters(uris)
+                ? commit(requestId -> importWhole(client, table, "parquet", requestId))
+                : importFiles(client, table, uris, create);
     }
 
     private List<String> filesAt(Function<String, List<String>> listing) {

@@ -12,11 +12,14 @@ import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -33,7 +36,6 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
     private static final int LEAST_FILES_PER_TASK = 32;
     private static final int MOST_FILES_PER_TASK = 512;
 
-    private static final int LEAST_FILES_TO_SURVEY = 1024;
     private static final int PARALLEL_SURVEYS = 1024;
     private static final int MOST_PARALLEL_SURVEYS_PER_TASK = 32;
 
@@ -53,30 +55,57 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
                                 tableId, some, Offer::location, parallelism, file -> file.inspect(node, schema)));
     }
 
-    /** Has the footers of a large import read, so that the take-in then gives their outlines with no request. */
-    public static void survey(
-            NodeContext node, TaskBoard board, String tableId, List<String> files, int parallelismHere) {
-        if (files.size() <= LEAST_FILES_TO_SURVEY
-                || board.slots() == 0
-                || !(node.store() instanceof TakeIn takeIn && takeIn.defersChecks())) {
-            return;
+    /**
+     * Has those footers read that the take-in lacks.
+     *
+     * @param finished gets each step that lacked some, on any thread
+     */
+    static void survey(
+            NodeContext node,
+            TaskBoard board,
+            String tableId,
+            List<List<String>> steps,
+            int parallelismHere,
+            Consumer<List<String>> finished) {
+        record Group(List<String> files, List<String> step, AtomicInteger leftOfStep) {
+            void end(Consumer<List<String>> ifLast) {
+                if (leftOfStep.decrementAndGet() == 0) {
+                    ifLast.accept(step);
+                }
+            }
         }
-        List<List<String>> groups = Groups.ofSize(files, FooterPacks.FILES_PER_PACK);
+        TakeIn takeIn = (TakeIn) node.store();
+        List<Group> groups = new ArrayList<>();
+        int slots = board.slots();
+        for (List<String> step : steps) {
+            List<List<String>> unread =
+                    Groups.ofSize(step, slots == 0 ? step.size() : FooterPacks.FILES_PER_PACK).stream()
+                            .filter(some -> !some.stream().allMatch(takeIn::hasSurveyed))
+                            .toList();
+            AtomicInteger left = new AtomicInteger(unread.size());
+            unread.forEach(some -> groups.add(new Group(some, step, left)));
+        }
         int parallelism = Math.clamp(
-                PARALLEL_SURVEYS / Math.clamp(board.slots(), 1, groups.size()), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
-        List<SurveyFooters> tasks = groups.stream()
-                .map(some -> new SurveyFooters(tableId, some, parallelism))
-                .toList();
+                PARALLEL_SURVEYS / Math.max(1, Math.min(slots, groups.size())), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
         share(
                 node,
                 board,
                 tableId,
-                tasks,
-                (found, _) -> {
+                groups.stream()
+                        .map(group -> new SurveyFooters(tableId, group.files, parallelism))
+                        .toList(),
+                (found, place) -> {
+                    if (found.files().isEmpty()) {
+                        return false;
+                    }
                     found.addTo(takeIn);
-                    return !found.files().isEmpty();
+                    groups.get(place).end(finished);
+                    return true;
                 },
-                place -> new SurveyFooters(tableId, groups.get(place), parallelismHere).survey(node));
+                place -> {
+                    new SurveyFooters(tableId, groups.get(place).files, parallelismHere).survey(node);
+                    groups.get(place).end(finished);
+                });
     }
 
     boolean isWorthwhile(int files) {

@@ -11,6 +11,7 @@ import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys.Duplicate;
@@ -101,8 +102,10 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     /** Checks a commit's files, binds them to the values in their paths, and has {@code execute} commit them. */
     public Taken commit(TableState table, Commit commit, Function<ReportedCommit, ReportedCommit.Report> execute) {
         return server.fileRoom().during(FileRoom.weightOf(commit.files()), () -> {
-            Checked checked = check(table, commit);
+            FooterSteps footers = new FooterSteps(context, policy, table.name());
+            Checked checked = check(table, commit, footers);
             ReportedCommit.Report report = execute.apply(new ReportedCommit(checked.commit));
+            footers.delete();
             if (checked.keys == KeyCheck.PASSED && !report.repeated()) {
                 // Another first import may have come before this one.
                 noteDistinctKeys(server, table, now -> isFirstWrite(now, report.instant()));
@@ -129,7 +132,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** Returns the same commit, with its files bound to the values in their paths if they have any. */
     public Commit resolve(TableState table, Commit commit) {
-        return check(table, commit).commit;
+        return check(table, commit, new FooterSteps(context, policy, table.name())).commit;
     }
 
     private NewPartitions during(TableState table, Commit commit) {
@@ -144,11 +147,11 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return Locations.isFileUri(someFile) && context.store().distance().near() ? PARALLEL_READS : PARALLEL_FAR_READS;
     }
 
-    private Checked check(TableState table, Commit commit) {
+    private Checked check(TableState table, Commit commit, FooterSteps footers) {
         try {
             return commit.files().isEmpty()
                     ? new Checked(commit, KeyCheck.NOT_NEEDED)
-                    : during(table, commit).bind(table, commit);
+                    : during(table, commit).bind(table, commit, footers);
         } catch (TidemarkException unusable) {
             if (unusable.code() == ErrorCode.UNAVAILABLE || server.rejectCommit(table, commit.requestId())) {
                 throw unusable;
@@ -157,7 +160,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
     }
 
-    private Checked bind(TableState table, Commit commit) {
+    private Checked bind(TableState table, Commit commit, FooterSteps footers) {
         // The ledger answers for what was committed before, even if the files are gone or fill the heap by now.
         OptionalLong earlier = table.ledger().judge(new Ledger.Claim(commit.requestId(), List.of(), List.of()));
         if (earlier.isPresent()) {
@@ -179,9 +182,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
-        if (commit.imports() || first) {
-            SharedInspection.survey(context, server.board(), table.id(), files, parallelism);
-        }
+        footers.read(context, server.board(), table.id(), files, parallelism);
         Function<String, Found> find = file -> find(table.schema(), rules, file);
         List<Found> found = commit.imports() || first
                 ? context.parquet().inspectForBuilds(table.id(), named, policy::check, parallelism, find)

@@ -14,6 +14,7 @@ import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.engine.task.Lane;
@@ -122,7 +123,8 @@ class SharedWorkTest {
         NodeContext shared = serverNode.during(TakeIn.partOf(serverNode.store(), true));
         NodeContext alone = serverNode.during(TakeIn.partOf(store, true));
 
-        SharedInspection.survey(shared, server.board(), "new", files, 1);
+        new FooterSteps(serverNode, new ImportPolicy(List.of(), List.of()), "t")
+                .read(shared, server.board(), "new", files, 1);
 
         for (String file : files) {
             assertThat(shared.parquet().inspect(file, schema))

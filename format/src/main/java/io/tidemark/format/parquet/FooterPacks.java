@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ReadCache;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.parquet.footer.Footer;
@@ -48,6 +49,7 @@ public final class FooterPacks {
     private static final Envelope ENVELOPE = new Envelope("TMFP", 1);
     private static final Duration LIFE = Duration.ofDays(1);
     private static final int LONGEST_ENTRY_BYTES = 64 << 10;
+    private static final int PARALLEL_COPIES = 64;
 
     /** A pack that a listing shows. */
     public record Listed(String location, int files) {}
@@ -70,6 +72,15 @@ public final class FooterPacks {
         named(store, folderOf(tableId))
                 .forEach(name -> packs.put(name.group(1), new Listed(name.group(), Integer.parseInt(name.group(2)))));
         return packs;
+    }
+
+    /** For an import that goes on under another table's id. */
+    public static void copy(ObjectStore store, Scheduler scheduler, String fromTableId, String toTableId) {
+        String from = folderOf(fromTableId);
+        scheduler.map(
+                named(store, from).map(Matcher::group).toList(),
+                PARALLEL_COPIES,
+                pack -> store.putIfAbsent(folderOf(toTableId) + pack.substring(from.length()), store.get(pack)));
     }
 
     /** Those of imports that failed go too. A wrong clock can only cost a build some requests. */

@@ -2,11 +2,15 @@ package io.tidemark.format.parquet;
 
 import io.tidemark.core.Since;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.store.ObjectInfo;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a worker has learnt from some footers, on its way to the server's {@link TakeIn}. Files share their outlines. */
@@ -48,6 +52,38 @@ public record SurveyedFiles(List<Outline> outlines, List<File> files) {
                     survey.neverNull().toByteArray()));
         }
         return new SurveyedFiles(outlines, files);
+    }
+
+    /** The same, with other paths. */
+    public SurveyedFiles at(IntFunction<String> locationByPlace) {
+        List<File> moved = new ArrayList<>();
+        for (File file : files) {
+            ParquetSource old = file.source;
+            ParquetSource source = new ParquetSource(
+                    locationByPlace.apply(moved.size()),
+                    old.size(),
+                    old.etag(),
+                    old.footerLength(),
+                    old.footerChecksum(),
+                    old.rows(),
+                    old.binding(),
+                    old.digest(),
+                    old.blockSums());
+            moved.add(new File(file.outline, source, file.asStored, file.neverNull));
+        }
+        return new SurveyedFiles(outlines, moved);
+    }
+
+    /** Those that are still in the version that was read. */
+    public SurveyedFiles unchanged(List<ObjectInfo> present) {
+        Set<ObjectInfo> versions = new HashSet<>(present);
+        return new SurveyedFiles(
+                outlines,
+                files.stream()
+                        .filter(file -> file.source.etag() != null
+                                && versions.contains(
+                                        new ObjectInfo(file.source.location(), file.source.size(), file.source.etag())))
+                        .toList());
     }
 
     public void addTo(TakeIn takeIn) {

@@ -3,7 +3,7 @@ package io.tidemark.iceberg.transfer;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.columns.InputProperties;
-import io.tidemark.engine.commit.SharedInspection;
+import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.NewPartitions;
@@ -50,7 +50,7 @@ final class FolderSource {
     }
 
     /** @param listed the data files at the source */
-    ForeignTable read(TaskBoard board, String tableId, String source, List<String> listed) {
+    ForeignTable read(FooterSteps footers, TaskBoard board, String tableId, String source, List<String> listed) {
         String folder = policy.check(source).replaceFirst("/?$", "/");
         List<String> locations = listed.stream().map(policy::check).distinct().toList();
 
@@ -59,7 +59,7 @@ final class FolderSource {
         logged.requireLive(
                 locations.stream().filter(file -> !file.startsWith(folder)).toList());
         logged.requireIcebergMetadata(locations);
-        SharedInspection.survey(context, board, tableId, locations, NewPartitions.parallelFooters(context, folder));
+        footers.read(context, board, tableId, locations, NewPartitions.parallelFooters(context, folder));
         List<Found> files = context.parquet()
                 .inspectForBuilds(
                         tableId,

@@ -12,6 +12,7 @@ import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys;
@@ -58,8 +59,10 @@ public final class Importer {
 
     public ReportedCommit.Report run(ImportRequest request, Caller caller) {
         try {
+            FooterSteps footers = new FooterSteps(context, policy, request.table());
             TableState state = server.createOnce(
-                    request.table(), caller, () -> forOneImport().create(request, caller));
+                    request.table(), caller, () -> forOneImport().create(request, caller, footers));
+            footers.delete();
             return new ReportedCommit.Report(
                     state.snapshots().isEmpty()
                             ? state.instant()
@@ -81,7 +84,7 @@ public final class Importer {
         return new Importer(context.during(TakeIn.of(context.store(), server.levelOfNewTables())), server, policy);
     }
 
-    private TableState create(ImportRequest request, Caller caller) {
+    private TableState create(ImportRequest request, Caller caller, FooterSteps footers) {
         Names.check("table", request.table());
         FreeName vacancy = server.vacancy(request.table(), caller);
         String id = vacancy.newId(context.scheduler());
@@ -94,7 +97,17 @@ public final class Importer {
             List<String> files =
                     foreign.files().stream().map(ForeignTable.File::location).toList();
             room.require(files);
-            return room.during(FileRoom.weightOf(files), () -> create(request, vacancy, id, foreign));
+            return room.during(FileRoom.weightOf(files), () -> {
+                if (!files.isEmpty()) {
+                    footers.read(
+                            context,
+                            server.board(),
+                            id,
+                            files,
+                            NewPartitions.parallelFooters(context, files.getFirst()));
+                }
+                return create(request, vacancy, id, foreign);
+            });
         }
         List<String> files = new NewPartitions(context, server, policy).filesAt(request.source());
         room.require(files);
@@ -107,7 +120,7 @@ public final class Importer {
                         read(
                                 request,
                                 () -> new FolderSource(context, policy)
-                                        .read(server.board(), id, request.source(), files))));
+                                        .read(footers, server.board(), id, request.source(), files))));
     }
 
     private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {

@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.format.schema.Values;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
@@ -26,14 +27,15 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tables that follow an Iceberg table in its own catalog, or a Delta table. */
+/** Tables that follow an Iceberg table in its own catalog, or a Delta table, and the progress of take-ins. */
 record FollowRoutes(NodeContext context, Server server, SourceDirectory sources) {
     private static final Logger LOG = LoggerFactory.getLogger(FollowRoutes.class);
 
     List<Route> routes() {
         return List.of(
                 Route.json("POST", "/v1/follows", Lane.UPKEEP, this::follow),
-                Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress));
+                Route.json("GET", "/v1/follows/{table}", Lane.LOOKUP, this::progress),
+                Route.json("GET", "/v1/imports/{table}", Lane.CONTROL, this::progressOfImport));
     }
 
     /** What a followed table's description says about its source. */
@@ -74,6 +76,11 @@ record FollowRoutes(NodeContext context, Server server, SourceDirectory sources)
                         "expected_files",
                         intake.map(begun -> Math.max(begun.files(), begun.plan().files()))
                                 .orElse(0L));
+    }
+
+    private Object progressOfImport(Exchange exchange) {
+        FooterSteps.Progress progress = FooterSteps.progress(context, exchange.pathParameter("table"));
+        return Json.object().put("taken_files", progress.takenFiles()).put("expected_files", progress.expectedFiles());
     }
 
     private Object follow(Exchange exchange) {

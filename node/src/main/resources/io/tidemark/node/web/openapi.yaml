@@ -186,6 +186,23 @@ paths:
                 properties:
                   taken_files: {type: integer}
                   expected_files: {type: integer}
+  /v1/imports/{table}:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    get:
+      operationId: getImportProgress
+      summary: Tell how many footers of a large import have been read, also before the table exists
+      responses:
+        "200":
+          description: Both are 0 if there is none
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [taken_files, expected_files]
+                properties:
+                  taken_files: {type: integer}
+                  expected_files: {type: integer}
   /v1/tables/{table}:
     parameters: [{$ref: "#/components/parameters/table"}]
     get:
