@@ -52,6 +52,9 @@ public final class FooterSteps {
     private static final int PARALLEL_STEPS = 32;
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
 
+    /** More would keep commits from the cores. */
+    private static final int THREADS_THAT_NEVER_WAIT = 2;
+
     /** @param packedFor the table for whose builds these footers were packed. Each try to create a table has another id. */
     record Step(String packedFor, SurveyedFiles withoutPaths) {}
 
@@ -90,10 +93,11 @@ public final class FooterSteps {
      * If the files are many, the take-in afterwards gives their outlines with no request.
      *
      * @param taking {@linkplain NodeContext#during during} the take-in
+     * @return how many threads should ask for those outlines
      */
-    public void read(NodeContext taking, TaskBoard board, String tableId, List<String> files, int parallelismHere) {
+    public int read(NodeContext taking, TaskBoard board, String tableId, List<String> files, int parallelismHere) {
         if (files.size() <= FEW_FILES || !(taking.store() instanceof TakeIn takeIn && takeIn.defersChecks())) {
-            return;
+            return parallelismHere;
         }
         List<List<String>> steps = Groups.ofSize(
                 files, Math.max(FooterPacks.FILES_PER_PACK, node.settings().filesPerPage()));
@@ -108,6 +112,7 @@ public final class FooterSteps {
                     parallelismHere,
                     step -> writes.add(node.scheduler()
                             .start(() -> ifPossible(() -> write(takeIn, tableId, step, files.size())))));
+            return THREADS_THAT_NEVER_WAIT;
         } finally {
             writes.forEach(node.scheduler()::await);
         }

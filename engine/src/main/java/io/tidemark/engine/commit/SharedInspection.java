@@ -87,25 +87,31 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
         }
         int parallelism = Math.clamp(
                 PARALLEL_SURVEYS / Math.max(1, Math.min(slots, groups.size())), 1, MOST_PARALLEL_SURVEYS_PER_TASK);
-        share(
-                node,
-                board,
-                tableId,
-                groups.stream()
-                        .map(group -> new SurveyFooters(tableId, group.files, parallelism))
-                        .toList(),
-                (found, place) -> {
-                    if (found.files().isEmpty()) {
-                        return false;
-                    }
-                    found.addTo(takeIn);
-                    groups.get(place).end(finished);
-                    return true;
-                },
-                place -> {
-                    new SurveyFooters(tableId, groups.get(place).files, parallelismHere).survey(node);
-                    groups.get(place).end(finished);
-                });
+        // Beside commits the server leaves nearly all to the workers.
+        try (var _ = node.scheduler().bound(() -> true)) {
+            share(
+                    node,
+                    board,
+                    tableId,
+                    groups.stream()
+                            .map(group -> new SurveyFooters(tableId, group.files, parallelism))
+                            .toList(),
+                    (found, place) -> {
+                        if (found.files().isEmpty()) {
+                            return false;
+                        }
+                        found.addTo(takeIn);
+                        groups.get(place).end(finished);
+                        return true;
+                    },
+                    place -> {
+                        new SurveyFooters(tableId, groups.get(place).files, parallelismHere).survey(node);
+                        groups.get(place).end(finished);
+                        if (slots > 0) {
+                            node.scheduler().betweenSteps();
+                        }
+                    });
+        }
     }
 
     boolean isWorthwhile(int files) {

@@ -23,7 +23,7 @@ public record LoggedFiles(NodeContext context, ImportPolicy policy) {
 
     /** As Iceberg's Java and Python libraries name a data file: maybe a hash, its partition's number, its task's, and its write's UUID. Trino has its query's id in place of the numbers. */
     private static final Pattern NAMED_BY_ICEBERG = Pattern.compile(
-            ".*/(([01]+-)?[0-9]{5,}-[0-9]+|[0-9]{8}_[0-9]{6}_[0-9]{5,}_[a-z0-9]{5})-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
+            "(([01]+-)?[0-9]{5,}-[0-9]+|[0-9]{8}_[0-9]{6}_[0-9]{5,}_[a-z0-9]{5})-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*\\.parquet");
 
     /** Takes checked locations. */
     public void requireLive(List<String> files) {
@@ -35,7 +35,11 @@ public record LoggedFiles(NodeContext context, ImportPolicy policy) {
     public void requireIcebergMetadata(List<String> files) {
         TableLogs logs = new TableLogs(context.store(), policy::allows);
         Map<ForeignLog, Boolean> seen = new HashMap<>();
-        byFolder(files.stream().filter(NAMED_BY_ICEBERG.asMatchPredicate()).toList())
+        byFolder(files.stream()
+                        .filter(file -> NAMED_BY_ICEBERG
+                                .matcher(file.substring(file.lastIndexOf('/') + 1))
+                                .matches())
+                        .toList())
                 .forEach((folder, named) -> {
                     if (logs.candidatesFor(folder).noneMatch(log -> seen.computeIfAbsent(log, logs::hasIcebergSnapshot))
                             && hasFieldIds(named.getFirst())) {

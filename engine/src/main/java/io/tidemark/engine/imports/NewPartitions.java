@@ -50,6 +50,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,7 +170,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         server.fileRoom().require(commit.files());
         List<String> files = commit.files().stream().map(policy::check).toList();
-        List<String> named = commit.files().stream().map(policy::asNamed).toList();
+
         if (table.ledger()
                 .judge(new Ledger.Claim(commit.requestId(), List.of(), files))
                 .isPresent()) {
@@ -182,11 +183,16 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         InputRules rules =
                 commit.imports() ? InputProperties.rulesOf(table) : InputProperties.rulesForParquetOfPrograms(table);
         int parallelism = parallelFooters(context, files.getFirst());
-        footers.read(context, server.board(), table.id(), files, parallelism);
-        Function<String, Found> find = file -> find(table.schema(), rules, file);
+        int threads = footers.read(context, server.board(), table.id(), files, parallelism);
+        List<Integer> places = IntStream.range(0, files.size()).boxed().toList();
+        Function<Integer, Found> find = place -> {
+            String given = commit.files().get(place);
+            String real = files.get(place);
+            return find(table.schema(), rules, given.equals(real) ? real : policy.asNamed(given), real);
+        };
         List<Found> found = commit.imports() || first
-                ? context.parquet().inspectForBuilds(table.id(), named, policy::check, parallelism, find)
-                : context.scheduler().map(named, parallelism, find);
+                ? context.parquet().inspectForBuilds(table.id(), places, files::get, threads, find)
+                : context.scheduler().map(places, threads, find);
         TimeUnits times = times(table);
         found.forEach(file -> times.checkAdded(table, file.offer.location(), file.timesOfDay));
         DurationUnits units = unitsOf(table);
@@ -277,12 +283,11 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         String real = policy.check(named);
         return real.equals(named) || !PathValues.of(named).namesAny(schema)
                 ? real
-                : find(schema, InputRules.NONE, named).offer.location();
+                : find(schema, InputRules.NONE, named, real).offer.location();
     }
 
     /** A file is known by its real path, so a value that only a link's path has would be lost. */
-    private Found find(Schema schema, InputRules rules, String named) {
-        String real = policy.check(named);
+    private Found find(Schema schema, InputRules rules, String named, String real) {
         FileOutline file = context.parquet().outlineOf(real);
         Binding binding = PathValues.of(real).bind(schema, file);
         PathValues link = PathValues.of(named);

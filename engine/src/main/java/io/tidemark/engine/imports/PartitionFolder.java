@@ -25,6 +25,9 @@ public final class PartitionFolder {
 
     /** @param inUri whether the name is percent-encoded once more than its writer made it */
     static Optional<PartitionFolder> of(String name, boolean inUri) {
+        if (!name.contains("=") && !name.contains("%")) {
+            return Optional.empty();
+        }
         String bytes = new String(name.getBytes(UTF_8), ISO_8859_1);
         String stored = inUri ? unescape(bytes) : bytes;
         int equals = stored.indexOf('=');

@@ -59,13 +59,13 @@ final class FolderSource {
         logged.requireLive(
                 locations.stream().filter(file -> !file.startsWith(folder)).toList());
         logged.requireIcebergMetadata(locations);
-        footers.read(context, board, tableId, locations, NewPartitions.parallelFooters(context, folder));
+        int threads = footers.read(context, board, tableId, locations, NewPartitions.parallelFooters(context, folder));
         List<Found> files = context.parquet()
                 .inspectForBuilds(
                         tableId,
                         locations,
                         location -> location,
-                        NewPartitions.parallelFooters(context, folder),
+                        threads,
                         location -> new Found(
                                 location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
