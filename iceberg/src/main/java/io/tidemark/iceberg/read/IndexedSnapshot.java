@@ -67,7 +67,7 @@ final class IndexedSnapshot {
     /** How many entries the snapshot has of each location, or with {@link #knowsAll} of those that may match. */
     private Map<String, Integer> mirrored = Map.of();
 
-    /** Each path in the snapshot is the location of one of the table's files. */
+    /** The snapshot has each file that may match under its very location. */
     private boolean knowsAll;
 
     private final Map<String, String> locationsByPath = new HashMap<>();
@@ -115,11 +115,17 @@ final class IndexedSnapshot {
 
     /** Call it first. Returns the only data manifests that can list a match, if the table is large and it can tell. */
     Optional<Set<ManifestFile>> meet(TableMetadata metadata, org.apache.iceberg.Snapshot snapshot, FileIO io) {
-        Optional<Set<ManifestFile>> listing = state.files().paged() == null || locations.size() > MOST_FILES_TO_SEEK
-                ? Optional.empty()
-                : new ManifestPaths(planning.context(), state, at, metadata, io).listing(snapshot, locations);
+        // Until its first comparison, a table of an earlier release may lack files of the snapshot.
+        boolean seeks = state.files().paged() != null
+                && locations.size() <= MOST_FILES_TO_SEEK
+                && Objects.requireNonNull(state.following()).comparedAt() > 0;
+        var sought = state.filesAt(at, seeks ? FileQuery.locatedAt(locations) : FileQuery.NONE)
+                .toList();
+        Optional<Set<ManifestFile>> listing = seeks
+                ? new ManifestPaths(planning.context(), state, metadata, io).listing(snapshot, sought)
+                : Optional.empty();
         knowsAll = listing.isPresent();
-        mirrored = (knowsAll ? state.filesAt(at, FileQuery.locatedAt(locations)) : state.filesAt(at))
+        mirrored = (knowsAll ? sought.stream() : state.filesAt(at))
                 .collect(Collectors.toMap(file -> file.source().location(), _ -> 1, Integer::sum));
         return listing;
     }

@@ -3,25 +3,31 @@ package io.tidemark.iceberg.read;
 import io.tidemark.core.CacheKey;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.Groups;
+import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.iceberg.follow.ManifestRanges;
 import io.tidemark.iceberg.metadata.IcebergPaths;
-import io.tidemark.timeline.state.FileQuery;
-import io.tidemark.timeline.state.FilesByLocation;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -29,13 +35,12 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which of a source's manifests may list some files, so that a plan need not read the others. It reads each manifest
- * once, and keeps four bytes for each entry.
+ * Finds the manifests of a source that list some of a table's files, so that a plan need not read the others. It tries the likely
+ * ones first, stops once it has all the entries, and keeps eight bytes for each path that it has read.
  */
-record ManifestPaths(NodeContext context, TableState state, long at, TableMetadata metadata, FileIO io) {
+record ManifestPaths(NodeContext context, TableState state, TableMetadata metadata, FileIO io) {
     private static final int PARALLEL_READS = 16;
     private static final double BYTES_READ_AT_ONCE = 32 << 20;
     private static final Pattern PLAIN = Pattern.compile("file://(/[\\w=-][\\w=.-]*+)++");
@@ -43,42 +48,36 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
 
     private record Key(TablePaths origin, long comparedAt, String path, long length) implements CacheKey {}
 
-    /**
-     * @param hashes of its paths, in ascending order
-     * @param mirrored each of them is the location of one of the table's files
-     */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record Summary(int[] hashes, boolean mirrored) {}
-
-    /** Empty if one has a path that the table lacks, or knows by another name. */
-    Optional<Set<ManifestFile>> listing(Snapshot snapshot, Set<String> locations) {
-        int[] wanted = locations.stream().mapToInt(String::hashCode).toArray();
-        Map<ManifestFile, Summary> summaries = new HashMap<>();
+    /** Empty if the snapshot lacks one of the files, or knows it by another name. */
+    Optional<Set<ManifestFile>> listing(Snapshot snapshot, List<DataFile> files) {
+        // A snapshot may list a path several times, and the table then has as many files.
+        Map<Long, Integer> missing = new HashMap<>();
+        files.forEach(file -> missing.merge(hashOf(file.source().location()), 1, Integer::sum));
+        Set<ManifestFile> found = new HashSet<>();
         List<ManifestFile> unread = new ArrayList<>();
-        for (ManifestFile manifest : snapshot.dataManifests(io)) {
-            if (context.cache().ifPresent(keyOf(manifest)) instanceof Summary known) {
-                summaries.put(manifest, known);
-            } else {
+        for (ManifestFile manifest : new LinkedHashSet<>(snapshot.dataManifests(io))) {
+            if (!(context.cache().ifPresent(keyOf(manifest)) instanceof long[] hashes)) {
                 unread.add(manifest);
+            } else if (crossOff(hashes, missing)) {
+                found.add(manifest);
             }
         }
-        // For many manifests, one pass over the table is quicker than a search for each few.
-        FilesByLocation table =
-                unread.size() > 4 * PARALLEL_READS ? new FilesByLocation(state.files(), FileQuery.ANY) : null;
-        for (List<ManifestFile> some : Groups.packed(
-                unread, manifest -> Math.max(1.0 / PARALLEL_READS, manifest.length() / BYTES_READ_AT_ONCE))) {
-            if (summaries.values().stream().allMatch(Summary::mirrored)) {
-                summarize(some, table, summaries);
+        List<DataFile> sought = files.stream()
+                .filter(file -> missing.containsKey(hashOf(file.source().location())))
+                .toList();
+        for (Iterator<List<ManifestFile>> turns = inTurns(unread, sought).iterator();
+                turns.hasNext() && !missing.isEmpty(); ) {
+            List<ManifestFile> some = turns.next();
+            Iterator<long[]> read = context.scheduler()
+                    .map(some, PARALLEL_READS, this::hashesIn)
+                    .iterator();
+            for (ManifestFile manifest : some) {
+                if (crossOff(read.next(), missing)) {
+                    found.add(manifest);
+                }
             }
         }
-        if (!summaries.values().stream().allMatch(Summary::mirrored)) {
-            return Optional.empty();
-        }
-        summaries
-                .values()
-                .removeIf(summary ->
-                        Arrays.stream(wanted).allMatch(hash -> Arrays.binarySearch(summary.hashes, hash) < 0));
-        return Optional.of(summaries.keySet());
+        return missing.isEmpty() ? Optional.of(found) : Optional.empty();
     }
 
     /** For a local file, {@link IcebergPaths#toUri} asks the file system whether it is a folder. */
@@ -103,36 +102,53 @@ record ManifestPaths(NodeContext context, TableState state, long at, TableMetada
                 });
     }
 
-    private void summarize(
-            List<ManifestFile> manifests, @Nullable FilesByLocation table, Map<ManifestFile, Summary> summaries) {
-        List<List<String>> listed = context.scheduler().map(manifests, PARALLEL_READS, this::pathsIn);
-        Predicate<String> held = table != null
-                ? location -> table.at(location).anyMatch(file -> file.visibleAt(at))
-                : state.filesAt(
-                                at,
-                                FileQuery.locatedAt(
-                                        listed.stream().flatMap(List::stream).collect(Collectors.toSet())))
-                        .map(file -> file.source().location())
-                        .collect(Collectors.toSet())::contains;
-        for (int i = 0; i < manifests.size(); i++) {
-            List<String> paths = listed.get(i);
-            Summary summary = new Summary(
-                    paths.stream().mapToInt(String::hashCode).sorted().toArray(),
-                    paths.stream().allMatch(held));
-            context.cache().put(keyOf(manifests.get(i)), summary, (long) Integer.BYTES * paths.size());
-            summaries.put(manifests.get(i), summary);
-        }
+    private List<List<ManifestFile>> inTurns(List<ManifestFile> unread, List<DataFile> sought) {
+        Set<Provenance> origins = sought.stream()
+                .flatMap(file -> Stream.ofNullable(state.provenanceOf(file.id())))
+                .collect(Collectors.toSet());
+        Map<Boolean, List<ManifestFile>> byLikelihood = unread.stream()
+                .collect(Collectors.partitioningBy(manifest -> origins.stream()
+                        .anyMatch(new ManifestRanges(manifest, metadata.spec(manifest.partitionSpecId()))::suggest)));
+        return Stream.of(true, false)
+                .flatMap(likely -> Groups.packed(
+                        byLikelihood.getOrDefault(likely, List.of()),
+                        manifest -> Math.max(1.0 / PARALLEL_READS, manifest.length() / BYTES_READ_AT_ONCE))
+                        .stream())
+                .toList();
     }
 
-    private List<String> pathsIn(ManifestFile manifest) {
+    /** Returns whether the manifest had any. */
+    private static boolean crossOff(long[] listed, Map<Long, Integer> missing) {
+        boolean any = false;
+        for (long hash : List.copyOf(missing.keySet())) {
+            // Hashes are odd, so this lands before the first of several equal ones.
+            for (int at = -Arrays.binarySearch(listed, hash - 1) - 1; at < listed.length && listed[at] == hash; at++) {
+                missing.computeIfPresent(hash, (_, left) -> left == 1 ? null : left - 1);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    private long[] hashesIn(ManifestFile manifest) {
+        return context.cache().get(keyOf(manifest), () -> read(manifest), hashes -> (long) Long.BYTES * hashes.length);
+    }
+
+    private long[] read(ManifestFile manifest) {
         try (var entries =
                 ManifestFiles.read(manifest, io, metadata.specsById()).select(FIELDS)) {
             return StreamSupport.stream(entries.spliterator(), false)
-                    .map(file -> uriOf(file.location()))
-                    .toList();
+                    .mapToLong(file -> hashOf(uriOf(file.location())))
+                    .sorted()
+                    .toArray();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static long hashOf(String location) {
+        byte[] bytes = location.getBytes(StandardCharsets.UTF_8);
+        return KeyDigest.of(bytes, 0, bytes.length).low() | 1;
     }
 
     private Key keyOf(ManifestFile manifest) {
