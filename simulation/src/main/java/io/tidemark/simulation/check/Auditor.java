@@ -75,6 +75,7 @@ final class Auditor implements TableSource {
             return;
         }
         if (wasUnreadable) {
+            audit(after.horizon());
             after.indexes().values().forEach(index -> verify(index, after.instant()));
         }
         switch (change) {

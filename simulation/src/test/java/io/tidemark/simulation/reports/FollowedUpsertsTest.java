@@ -110,6 +110,23 @@ class FollowedUpsertsTest {
         });
     }
 
+    @Test
+    void anInstantThatNeverGotItsDeletesExpiresWhenTheTableBeginsAnew() {
+        tell(this::upsertOneRow, (story, writer) -> {
+            long takenIn = story.state().instant();
+            assertThat(Following.lacksDeletes(story.state())).isTrue();
+            writer.appendForNow();
+
+            // The file is still there, so nothing else makes the first snapshot expire.
+            story.client.execute(new FollowCommand.ExplainLostFile(
+                    story.state().file(0).source().location()));
+            story.client.execute(new FollowCommand.CatchUp());
+
+            assertThat(Following.lacksDeletes(story.state())).isFalse();
+            assertThat(story.state().horizon()).isGreaterThan(takenIn);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withNoBuildTheFirstDeletesComeSoonAndAtOnceForARead(boolean read) {
