@@ -29,7 +29,7 @@ final class FilesCommand implements Callable<Integer> {
     @Option(names = "--own", description = "Import the files, in place of following an Iceberg table of them.")
     boolean own;
 
-    @Option(names = "--crash", description = "Kill all servers when 90%% of a followed table's files are in.")
+    @Option(names = "--crash", description = "Kill all servers when 90%% of the first take-in's files are in.")
     boolean crash;
 
     @Override

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** What the number of a table's files costs. Every lookup, plan and count is checked. */
 public final class ManyFiles {
     private static final String NAME = "linked";
-    private static final int FILES_PER_IMPORT = 200_000;
+    private static final int FILES_PER_IMPORT = 250_000;
     private static final int REPEATS = 9;
 
     /**
@@ -44,6 +44,7 @@ public final class ManyFiles {
             long heapBytes,
             List<Double> lookupMs,
             List<Double> planMs,
+            List<Double> connectorPlanMs,
             List<Double> cleanMs,
             double takeoverSeconds,
             double restartSeconds,
@@ -76,15 +77,27 @@ public final class ManyFiles {
         String source =
                 own ? "" : lake.register(ImitatedS3.CATALOG, rig.catalog().uri());
         long emptyHeap = rig.largestLiveServerHeap();
-        double takeIn = timed("Took them in", own ? this::importInParts : () -> follow(source, crash));
+        double takeIn = timed(
+                "Took them in",
+                () -> takeIn(
+                        own ? this::importInParts : () -> rig.client().follow(NAME, ImitatedS3.CATALOG, source, null),
+                        own ? "/v1/imports/" : "/v1/follows/",
+                        crash));
         double build = timed(
                 "Built an index",
                 () -> table.createIndex(IndexDefinition.of("id", "id")).awaitReady());
         List<Double> lookups = repeated(this::lookUp);
+        JsonNode metadata = rig.client()
+                .get("/iceberg/v1/namespaces/default/tables/" + NAME)
+                .required("metadata");
+        List<Double> connectorPlans = repeated(() -> planForAConnector(metadata, own));
         List<Double> plans = repeated(this::plan);
         List<Double> cleanups = repeated(() -> table.clean(null));
         long heap = rig.largestLiveServerHeap();
-        rig.console().say("Heap %,d bytes, lookups %s, plans %s, cleanups %s ms", heap, lookups, plans, cleanups);
+        rig.console()
+                .say(
+                        "Heap %,d bytes, lookups %s, plans %s and %s, cleanups %s ms",
+                        heap, lookups, plans, connectorPlans, cleanups);
 
         List<String> sequencer = List.of(faults.nodeAt(
                 rig.client().get("/v1/tables/" + NAME).required("sequencer").asText()));
@@ -115,6 +128,7 @@ public final class ManyFiles {
                 heap,
                 lookups,
                 plans,
+                connectorPlans,
                 cleanups,
                 takeover,
                 restart,
@@ -128,16 +142,20 @@ public final class ManyFiles {
         rig.client().post("/v1/tables", Map.of("name", NAME, "columns", LinkedLake.COLUMNS));
         for (int first : lake.startsOf(FILES_PER_IMPORT)) {
             table.importFiles(
-                    "from " + first,
-                    lake.numbers(first, FILES_PER_IMPORT).mapToObj(lake::uriOf).toList());
+                            "from " + first,
+                            lake.numbers(first, FILES_PER_IMPORT)
+                                    .mapToObj(lake::uriOf)
+                                    .toList())
+                    .instantOrThrow();
         }
     }
 
-    private void follow(String source, boolean crash) {
-        CompletableFuture<Table> made =
-                rig.scheduler().fork(() -> rig.client().follow(NAME, ImitatedS3.CATALOG, source, null));
+    private void takeIn(Runnable request, String progressRoute, boolean crash) {
+        CompletableFuture<?> made = rig.scheduler().start(request);
         while (crash && !rig.scheduler().awaitDone(made, Duration.ofMillis(200))) {
-            if (rig.client().followProgress(NAME).takenFiles() >= 0.9 * lake.files()) {
+            JsonNode progress = rig.client().get(progressRoute + NAME);
+            if (progress.path("taken_files").asLong()
+                    > 0.9 * progress.path("expected_files").asLong()) {
                 faults.kill(faults.servers());
                 timed("Finished after the crash", () -> {
                     faults.restart(faults.servers());
@@ -175,6 +193,34 @@ public final class ManyFiles {
                         .map(ManyFiles::nameIn)
                         .toList(),
                 List.of(nameIn(lake.uriOf(id))));
+    }
+
+    /** That route names no files of an own table. */
+    private void planForAConnector(JsonNode metadata, boolean own) {
+        int id = anyId();
+        JsonNode plan = rig.client()
+                .post(
+                        "/v1/plans",
+                        Map.of(
+                                "source",
+                                Map.of(
+                                        "format",
+                                        "iceberg",
+                                        "id",
+                                        metadata.required("table-uuid"),
+                                        "location",
+                                        metadata.required("location")),
+                                "snapshot_id",
+                                metadata.required("current-snapshot-id"),
+                                "estimate",
+                                own,
+                                "filter",
+                                Map.of("field", 1, "type", "long", "in", List.of(id))));
+        if (own) {
+            expect("the estimate of " + id, plan.path("row_count").asInt(), 1);
+        } else {
+            expect("the files of " + id, plan.findValuesAsText("location"), List.of(lake.uriOf(id)));
+        }
     }
 
     private static String nameIn(String path) {
