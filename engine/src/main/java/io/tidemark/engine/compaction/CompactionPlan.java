@@ -4,6 +4,7 @@ import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileDeletes;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Retention;
@@ -13,9 +14,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,18 +41,23 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
         FileQuery joinable = effort == Effort.REQUESTED
                 ? smallFiles(settings)
                 : FileQuery.with(FileTrait.NOT_IMPORTED).and(smallFiles(settings));
-        Supplier<Stream<DataFile>> files = () -> state.filesAt(
-                        state.instant(),
-                        effort == Effort.PURGE ? FileQuery.ANY : joinable.or(FileQuery.with(FileTrait.WITH_VECTOR)))
-                .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
-                .filter(state.tail()::isLevelWithLog)
-                .filter(readable);
-        Set<Long> due = dueForErasure(files.get());
+        Predicate<DataFile> ready = file -> state.tail().isLevelWithLog(file) && readable.test(file);
+        Set<Long> due = dueForErasure(ready);
         Predicate<DataFile> erased = file -> due.contains(file.id());
         Predicate<DataFile> worthItAlone = erased.or(misread).or(file -> movable(file) && wasteful(file));
-        Map<Boolean, List<List<DataFile>>> byErasure = files
-                .get()
+        Stream<DataFile> others = state.filesAt(
+                        state.instant(),
+                        effort == Effort.PURGE
+                                ? FileQuery.ANY
+                                : joinable.or(
+                                        FileQuery.withDeletes(file -> (effort == Effort.REQUESTED || !file.imported())
+                                                && wasteful(file.deadRows(), file.rows()))))
+                .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
+                .filter(ready.and(erased.negate()));
+        Map<Boolean, List<List<DataFile>>> byErasure = Stream.concat(
+                        due.stream().map(id -> Objects.requireNonNull(state.file(id))), others)
                 .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
+                .sorted(Comparator.comparingLong(DataFile::id))
                 .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
                 .stream()
                 .filter(group -> group.size() > 1 || worthItAlone.test(group.getFirst()))
@@ -75,21 +83,41 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
      * A file is rewritten as late as its deadline allows, at a pace of the whole table in one period. Files whose rows
      * died together are then spread over the period, and no file is rewritten earlier than those behind it demand.
      */
-    private Set<Long> dueForErasure(Stream<DataFile> files) {
+    private Set<Long> dueForErasure(Predicate<DataFile> ready) {
         record Waiting(long id, long deadline, long bytes) {}
         Retention retention = state.header().retention();
         double millisPerByte = retention.eraseSeconds()
                 * 1000.0
                 / Math.max(1, state.files().live().bytes());
-        List<Waiting> lastFirst = files.filter(file -> file.vector() != null)
-                .filter(file -> effort == Effort.PURGE || !(file.imported() && retention.keepsImports()))
+        Predicate<FileDeletes> erasable =
+                file -> effort == Effort.PURGE || !(file.imported() && retention.keepsImports());
+        ToLongFunction<FileDeletes> deadline = file -> retention.erasureDeadline(file.sinceMillis(), nowMillis);
+        TreeMap<Long, Long> bytesByDeadline = state.files()
+                .liveDeletes(erasable)
+                .collect(Collectors.groupingBy(
+                        deadline::applyAsLong, TreeMap::new, Collectors.summingLong(FileDeletes::bytes)));
+        double latest = Double.POSITIVE_INFINITY;
+        // The files of a deadline are not decoded if all of them can wait.
+        while (effort != Effort.PURGE
+                && bytesByDeadline.lastEntry() instanceof Map.Entry<Long, Long> last
+                && Math.min(latest, last.getKey()) - last.getValue() * millisPerByte > nowMillis) {
+            latest = Math.min(latest, last.getKey()) - last.getValue() * millisPerByte;
+            bytesByDeadline.pollLastEntry();
+        }
+        if (bytesByDeadline.isEmpty()) {
+            return Set.of();
+        }
+        long lastInDoubt = bytesByDeadline.lastKey();
+        List<Waiting> lastFirst = state.filesAt(
+                        state.instant(),
+                        FileQuery.withDeletes(erasable.and(file -> deadline.applyAsLong(file) <= lastInDoubt)))
+                .filter(ready)
                 .map(file ->
                         new Waiting(file.id(), deadline(file), file.source().size()))
                 .sorted(Comparator.comparingLong(Waiting::deadline))
                 .toList()
                 .reversed();
         Set<Long> due = new HashSet<>();
-        double latest = Double.POSITIVE_INFINITY;
         for (Waiting file : lastFirst) {
             latest = Math.min(latest, file.deadline());
             if (effort == Effort.PURGE || latest <= nowMillis) {
@@ -111,8 +139,12 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     }
 
     private boolean wasteful(DataFile file) {
-        return file.deadRows() * 4L >= file.rows()
+        return wasteful(file.deadRows(), file.rows())
                 || (effort == Effort.REQUESTED && file.vector() != null && small(file, settings));
+    }
+
+    private static boolean wasteful(int deadRows, int rows) {
+        return deadRows * 4L >= rows;
     }
 
     /** A scan saves a file's requests for each input but one, and a full file's worth of dead rows counts as one more. */

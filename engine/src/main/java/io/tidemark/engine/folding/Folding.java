@@ -18,7 +18,7 @@ import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.DeleteLogRun;
-import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -127,7 +127,7 @@ public final class Folding {
     /** The entries of deleted rows are erased only once their file is folded past the deletion. */
     private List<Long> behindADeletion() {
         TableState state = term.state();
-        return state.filesAt(state.instant(), FileTrait.WITH_VECTOR)
+        return state.filesAt(state.instant(), FileQuery.withDeletes(file -> file.foldedThrough() < file.deletedAt()))
                 .filter(file -> file.foldedThrough()
                         < Math.min(VectorRef.deletedAt(file), state.tail().log().through()))
                 .map(DataFile::id)

@@ -13,8 +13,8 @@ import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.ErasedEntries;
+import io.tidemark.timeline.state.FileDeletes;
 import io.tidemark.timeline.state.FileQuery;
-import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Merge;
 import io.tidemark.timeline.state.Retention;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -46,11 +47,17 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
     boolean isDue() {
         boolean cheap = effort == Effort.REQUESTED
                 && RunIds.rowsOf(run) <= term.settings().taskRows();
+        FileQuery mayBeDue =
+                FileQuery.withDeletes(file -> index.coverage().erasedOf(file.id()) instanceof ErasedEntries erased
+                        ? file.deadRows() > erased.rows() && (cheap || effort.mustErase(term, erased.timeMillis()))
+                        : cheap || file.id() == FileDeletes.SEVERAL || effort.mustErase(term, file.sinceMillis()));
         return index.ready()
                 && state.header().level() >= ErasedEntries.FEATURE_LEVEL
-                && files().anyMatch(file -> waiting(file) > 0
-                        && throughOf(file) > erasedOf(file).through()
-                        && (cheap || effort.mustErase(term, erasedOf(file).timeMillis())));
+                && files(mayBeDue)
+                        .anyMatch(file -> waiting(file) > 0
+                                && throughOf(file) > erasedOf(file).through()
+                                && (cheap
+                                        || effort.mustErase(term, erasedOf(file).timeMillis())));
     }
 
     /** Empty if retained instants still have all those rows. Files with none are listed too, so that they come due together. */
@@ -59,7 +66,7 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
         long room = TASK_ROWS_PER_REWRITE * term.settings().taskRows();
         Map<Long, ErasedEntries> chosen = new TreeMap<>();
         List<DataFile> toRead = new ArrayList<>();
-        for (DataFile file : files().toList()) {
+        for (DataFile file : files(FileQuery.ANY).toList()) {
             if (waiting(file) > 0) {
                 toRead.add(file);
             } else {
@@ -123,19 +130,19 @@ record EntryErasure(Term term, TableState state, Index index, Run run, Effort ef
         return new Slice(location, 0, bytes.length);
     }
 
-    private Stream<DataFile> files() {
-        return RunIds.filesOf(run, state, FileQuery.with(FileTrait.WITH_VECTOR))
-                .filter(file -> !file.removed() && file.vector() instanceof VectorRef vector && stays(file, vector));
+    private Stream<DataFile> files(FileQuery among) {
+        return RunIds.filesOf(run, state, FileQuery.withDeletes(staying()).and(among))
+                .filter(file -> !file.removed());
     }
 
-    private boolean stays(DataFile file, VectorRef vector) {
+    private Predicate<FileDeletes> staying() {
         Retention retention = state.header().retention();
         long now = term.scheduler().nowMillis();
         long grace = retention.eraseSeconds() * 1000 / PARTS_OF_A_PERIOD_LATE;
-        return effort == Effort.PURGE
+        return file -> effort == Effort.PURGE
                 || state.following() != null
                 || (file.imported() && retention.keepsImports())
-                || retention.erasureDeadline(vector.sinceMillis(), now) + grace < now;
+                || retention.erasureDeadline(file.sinceMillis(), now) + grace < now;
     }
 
     private int waiting(DataFile file) {

@@ -6,7 +6,6 @@ import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
@@ -15,10 +14,8 @@ import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
-import io.tidemark.timeline.state.VectorRef;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -68,7 +65,7 @@ public final class NamedObjects {
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
-        Stream<Slice> deletes = twinned(state).flatMap(slice -> Stream.of(slice, Twins.of(slice)));
+        Stream<String> deletes = twinned(state).flatMap(location -> Stream.of(location, Twins.of(location)));
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
         Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
@@ -81,16 +78,12 @@ public final class NamedObjects {
                                 .with(FileTrait.WITH_STORED_SUMS)
                                 .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
                 Stream.concat(
-                        Stream.of(keys, deletes, entries).flatMap(slices -> slices.map(Slice::location)), receipts));
+                        Stream.concat(keys.map(Slice::location), deletes),
+                        Stream.concat(entries.map(Slice::location), receipts)));
     }
 
     /** What records deletes, and cannot be made again. Keys that have been moved may outlast their file at any time. */
-    public static Stream<Slice> twinned(TableState state) {
-        Stream<Slice> vectors = state.files()
-                .with(FileTrait.WITH_VECTOR)
-                .map(DataFile::vector)
-                .filter(Objects::nonNull)
-                .map(VectorRef::slice);
+    public static Stream<String> twinned(TableState state) {
         Stream<Slice> keys = TailCommit.partsOf(state.tail().commits().values()).stream()
                 .filter(part -> state.files().addedBy(part) == null
                         || part.keys()
@@ -98,8 +91,10 @@ public final class NamedObjects {
                                 .location()
                                 .startsWith(state.paths().work()))
                 .map(part -> part.keys().slice());
-        return Stream.of(vectors, keys, state.tail().log().shards().stream().map(DeleteLogShard::slice))
-                .flatMap(slices -> slices);
+        return Stream.concat(
+                state.files().vectorObjects(),
+                Stream.concat(keys, state.tail().log().shards().stream().map(DeleteLogShard::slice))
+                        .map(Slice::location));
     }
 
     private static Stream<Shard> shards(Index index) {

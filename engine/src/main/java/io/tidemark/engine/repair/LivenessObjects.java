@@ -8,6 +8,7 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.store.Slice;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
@@ -26,6 +27,10 @@ record LivenessObjects(TableState state) {
 
     /** By location. */
     Map<String, ReadLiveness> reads() {
+        return reads(FileQuery.with(FileTrait.WITH_VECTOR));
+    }
+
+    Map<String, ReadLiveness> reads(FileQuery vectorsOf) {
         Map<String, ReadLiveness> reads = new TreeMap<>();
         Function<Slice, ReadLiveness> of = slice -> reads.computeIfAbsent(
                 slice.location(), _ -> new ReadLiveness(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
@@ -35,7 +40,7 @@ record LivenessObjects(TableState state) {
         for (DeleteLogShard shard : state.tail().log().shards()) {
             of.apply(shard.slice()).shards().add(shard);
         }
-        state.retainedFiles(FileTrait.WITH_VECTOR)
+        state.retainedFiles(vectorsOf)
                 .flatMap(file -> Stream.ofNullable(file.vector()))
                 .forEach(vector -> of.apply(vector.slice()).vectors().add(vector.slice()));
         return reads;

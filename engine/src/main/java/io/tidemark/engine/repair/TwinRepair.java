@@ -10,6 +10,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,37 +44,35 @@ public final class TwinRepair {
     /** Looks at a few objects. Readers pass over a bad copy in silence, so nothing else would find it. One thread at a time. */
     public void round() {
         TableState state = term.state();
-        Map<String, ReadLiveness> all = twinned(state);
-        seenInThisPass.retainAll(all.keySet());
+        Set<String> all = twinned(state);
+        seenInThisPass.retainAll(all);
         if (++roundsOfThisPass >= LEAST_ROUNDS_PER_PASS && all.size() - seenInThisPass.size() <= OBJECTS_PER_ROUND) {
             seenInThisPass.clear();
             roundsOfThisPass = 0;
         }
-        List<String> unseen = new ArrayList<>(all.keySet());
+        List<String> unseen = new ArrayList<>(all);
         unseen.removeIf(seenInThisPass::contains);
         Collections.shuffle(unseen, term.scheduler().random());
         List<String> chosen = unseen.subList(0, Math.min(unseen.size(), OBJECTS_PER_ROUND));
         seenInThisPass.addAll(chosen);
-        all.keySet().retainAll(Set.copyOf(chosen));
-        mend(state, all);
+        mend(state, Set.copyOf(chosen));
     }
 
     /** @param lost objects of which neither copy can be read */
     void mendAllBut(Set<String> lost) {
         TableState state = term.confirmedState();
-        Map<String, ReadLiveness> others = twinned(state);
-        others.keySet().removeAll(lost);
+        Set<String> others = twinned(state);
+        others.removeAll(lost);
         mend(state, others);
     }
 
-    private static Map<String, ReadLiveness> twinned(TableState state) {
-        Map<String, ReadLiveness> reads = new LivenessObjects(state).reads();
-        reads.keySet()
-                .retainAll(NamedObjects.twinned(state).map(Slice::location).collect(Collectors.toSet()));
-        return reads;
+    private static Set<String> twinned(TableState state) {
+        return NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private void mend(TableState state, Map<String, ReadLiveness> objects) {
+    private void mend(TableState state, Set<String> chosen) {
+        Map<String, ReadLiveness> objects = new LivenessObjects(state).reads(FileQuery.withVectorIn(chosen));
+        objects.keySet().retainAll(chosen);
         term.scheduler().map(List.copyOf(objects.entrySet()), PARALLEL_OBJECTS, object -> {
             mend(state, object.getKey(), object.getValue());
             return object;

@@ -14,7 +14,6 @@ import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.Catalog;
@@ -83,8 +82,7 @@ public final class Losses {
 
     /** Either copy may go, and a repair must bring it back. */
     private void loseRecordOfDeletes() {
-        List<String> twinned =
-                NamedObjects.twinned(table).map(Slice::location).distinct().toList();
+        List<String> twinned = NamedObjects.twinned(table).distinct().toList();
         if (twinned.isEmpty()) {
             return;
         }

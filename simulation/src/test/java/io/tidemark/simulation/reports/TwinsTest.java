@@ -10,15 +10,19 @@ import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TailCommit;
+import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -136,7 +140,22 @@ class TwinsTest {
             }
             script.accept(
                     story,
-                    NamedObjects.twinned(story.state())
+                    Stream.concat(
+                                    story.state()
+                                            .files()
+                                            .all()
+                                            .flatMap(file -> Stream.ofNullable(file.vector()))
+                                            .map(VectorRef::slice),
+                                    Stream.concat(
+                                            TailCommit.partsOf(story.state()
+                                                            .tail()
+                                                            .commits()
+                                                            .values())
+                                                    .stream()
+                                                    .map(part -> part.keys().slice()),
+                                            story.state().tail().log().shards().stream()
+                                                    .map(DeleteLogShard::slice)))
+                            .filter(slice -> NamedObjects.twinned(story.state()).anyMatch(slice.location()::equals))
                             .filter(slice -> slice.location().endsWith(place.extension))
                             .findFirst()
                             .orElseThrow());

@@ -1,6 +1,7 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,16 @@ public final class StateMachine {
                 || change instanceof TableAltered) {
             Following.refuseWrite(state);
         }
-        return change.decide(state);
+        Verdict verdict = change.decide(state);
+        if (state.files().nextId() >= FileSet.MOST_IDS && verdict.equals(Verdict.RECORD) && bringsFiles(change)) {
+            throw ErrorCode.TOO_LARGE.error("Table '" + state.name() + "' has had " + FileSet.MOST_IDS
+                    + " files, which is the limit for a table's whole life. Go on in a new table.");
+        }
+        return verdict;
+    }
+
+    private static boolean bringsFiles(Change change) {
+        return change instanceof Committed || change instanceof SnapshotsFollowed || change instanceof FilesStaged;
     }
 
     public static TableState apply(TableState state, Change change, long timeMillis) {

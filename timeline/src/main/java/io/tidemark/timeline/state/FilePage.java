@@ -2,7 +2,9 @@ package io.tidemark.timeline.state;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Since;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePSet;
 
@@ -76,6 +78,17 @@ public record FilePage(
 
     boolean hasExpired(int place) {
         return !expired.isEmpty() && expired.contains(place);
+    }
+
+    /** See {@link FileQuery#withDeletes}. */
+    BitSet placesWithDeletes(Predicate<FileDeletes> test) {
+        return files().worstDeletes().stream().anyMatch(test)
+                ? files().places(place -> files().has(place, FileTrait.WITH_VECTOR) && test.test(deletesAt(place)))
+                : new BitSet(0);
+    }
+
+    FileDeletes deletesAt(int place) {
+        return files().deletes(place, firstId, foldedThrough);
     }
 
     DataFile fileAt(int place) {

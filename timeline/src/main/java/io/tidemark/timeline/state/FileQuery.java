@@ -74,6 +74,21 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
                 page -> page.files().placesIn(wanted));
     }
 
+    /** @param test if a file passes it, so must {@linkplain FileDeletes#worseWith the worst of its page}, at the earliest time or at the latest */
+    public static FileQuery withDeletes(Predicate<FileDeletes> test) {
+        return new FileQuery(
+                file -> file.vector() != null && test.test(FileDeletes.of(file)), page -> page.placesWithDeletes(test));
+    }
+
+    public static FileQuery withVectorIn(Set<String> objects) {
+        return new FileQuery(
+                file -> file.vector() instanceof VectorRef vector
+                        && objects.contains(vector.slice().location()),
+                page -> page.files().anyHas(FileTrait.WITH_VECTOR)
+                        ? page.files().placesWithVectorIn(objects)
+                        : new BitSet(0));
+    }
+
     /** Below both limits. */
     public static FileQuery smallerThan(long rows, long bytes) {
         return new FileQuery(

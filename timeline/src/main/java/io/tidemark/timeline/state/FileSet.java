@@ -41,6 +41,9 @@ public record FileSet(
         Totals stored,
         @Since(FilePage.FEATURE_LEVEL) @Nullable TreePMap<Long, FilePage> paged,
         @Since(FilePage.FEATURE_LEVEL) @Nullable TreePMap<Long, Intake> intakes) {
+    /** A row's address has 32 bits for its file. The ids above these are for the commit that crosses the line, and for compaction. */
+    public static final long MOST_IDS = 4_000_000_000L;
+
     public static final FileSet EMPTY =
             new FileSet(TreePMap.empty(), 0, new Totals(0, 0, 0), new Totals(0, 0, 0), null, null);
 
@@ -114,6 +117,46 @@ public record FileSet(
 
     public Stream<DataFile> with(FileTrait trait) {
         return matching(FileQuery.with(trait));
+    }
+
+    /** As {@link FileQuery#withDeletes}, of the files in the latest instant, in no stated order. It decodes none. */
+    public Stream<FileDeletes> liveDeletes(Predicate<FileDeletes> test) {
+        return Stream.concat(
+                loose.values().stream()
+                        .filter(file -> file.vector() != null && !file.removed())
+                        .map(FileDeletes::of)
+                        .filter(test),
+                pages().values().stream().flatMap(page -> {
+                    BitSet places = page.placesWithDeletes(test);
+                    if (!places.isEmpty()) {
+                        places.andNot(outdatedIn(page));
+                    }
+                    return places.stream()
+                            .filter(place -> !page.files().has(place, FileTrait.REMOVED))
+                            .mapToObj(page::deletesAt);
+                }));
+    }
+
+    /** The objects that hold the files' vectors, some of them several times. It decodes no file. */
+    public Stream<String> vectorObjects() {
+        return Stream.concat(
+                loose.values().stream()
+                        .map(DataFile::vector)
+                        .filter(Objects::nonNull)
+                        .map(vector -> vector.slice().location()),
+                pages().values().stream()
+                        .filter(page -> page.files().anyHas(FileTrait.WITH_VECTOR))
+                        .flatMap(page -> page.files().vectorObjects(outdatedIn(page))));
+    }
+
+    private BitSet outdatedIn(FilePage page) {
+        BitSet places = new BitSet();
+        page.expired().forEach(places::set);
+        loose.subMap(page.firstId(), page.endId()).keySet().stream()
+                .mapToInt(page::placeOf)
+                .filter(place -> place >= 0)
+                .forEach(places::set);
+        return places;
     }
 
     /** A file that was taken in again has several lives, each under its own id. */

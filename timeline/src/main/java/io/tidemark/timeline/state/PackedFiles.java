@@ -28,9 +28,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,12 @@ public final class PackedFiles {
             .build();
 
     private record KnownBinding(int code, Binding binding) {}
+
+    /**
+     * @param worst two that stand for all files with a vector, one with the earliest time and one with the latest
+     * @param objects the first place of each object that holds vectors
+     */
+    private record Vectors(List<FileDeletes> worst, BitSet objects) {}
 
     private final byte[] bytes;
 
@@ -85,6 +93,8 @@ public final class PackedFiles {
 
     /** Neighbours mostly share one, and it is slow to decode. */
     private volatile @Nullable KnownBinding lastBinding;
+
+    private volatile @Nullable Vectors vectors;
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public PackedFiles(byte[] bytes) {
@@ -249,6 +259,64 @@ public final class PackedFiles {
         return partitions.get(place) instanceof String partition
                 ? new Provenance(sequences.get(place), partition, spellings.get(place))
                 : null;
+    }
+
+    FileDeletes deletes(int place, long firstId, long folded) {
+        return new FileDeletes(
+                firstId + ids.get(place),
+                rows.getInt(place),
+                sizes.get(place),
+                deadRows.getInt(place),
+                deadSinceMillis.get(place),
+                deletedAt.get(place),
+                folded + foldedThrough.get(place),
+                !has(place, FileTrait.NOT_IMPORTED));
+    }
+
+    List<FileDeletes> worstDeletes() {
+        return anyHas(FileTrait.WITH_VECTOR) ? vectors().worst : List.of();
+    }
+
+    /** The objects that hold the vectors of its files, but for those that only the places left out have. */
+    Stream<String> vectorObjects(BitSet leftOut) {
+        return (leftOut.intersects(vectors().objects) ? firstOfEachVectorObject(leftOut) : vectors().objects)
+                .stream().mapToObj(place -> Objects.requireNonNull(vectorLocations.get(place)));
+    }
+
+    BitSet placesWithVectorIn(Set<String> objects) {
+        BitSet codes = new BitSet();
+        vectors().objects.stream()
+                .filter(place -> objects.contains(vectorLocations.get(place)))
+                .forEach(place -> codes.set(vectorLocations.code(place)));
+        return codes.isEmpty() ? codes : places(place -> codes.get(vectorLocations.code(place)));
+    }
+
+    private Vectors vectors() {
+        Vectors known = vectors;
+        if (known == null) {
+            List<FileDeletes> all = places(place -> has(place, FileTrait.WITH_VECTOR)).stream()
+                    .mapToObj(place -> deletes(place, 0, 0))
+                    .toList();
+            known = new Vectors(
+                    Stream.<LongBinaryOperator>of(Math::min, Math::max)
+                            .flatMap(since -> all.stream().reduce((one, other) -> one.worseWith(other, since)).stream())
+                            .toList(),
+                    firstOfEachVectorObject(new BitSet()));
+            vectors = known;
+        }
+        return known;
+    }
+
+    private BitSet firstOfEachVectorObject(BitSet leftOut) {
+        BitSet seen = new BitSet();
+        return places(place -> {
+            int code = vectorLocations.code(place);
+            boolean first = has(place, FileTrait.WITH_VECTOR) && !leftOut.get(place) && !seen.get(code);
+            if (first) {
+                seen.set(code);
+            }
+            return first;
+        });
     }
 
     boolean anyHas(FileTrait trait) {

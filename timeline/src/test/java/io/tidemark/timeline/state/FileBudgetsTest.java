@@ -3,6 +3,7 @@ package io.tidemark.timeline.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tidemark.store.Slice;
 import io.tidemark.timeline.LargeTables;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
@@ -40,6 +41,35 @@ class FileBudgetsTest {
             assertThat(files.with(FileTrait.WITH_VECTOR)).isEmpty();
             assertThat(files.count(1, FILES)).isEqualTo(FILES - 1);
         };
+        assertDecodesFew(queries);
+    }
+
+    @Test
+    void upkeepDecodesNoFileForItsVectorAlone() {
+        FileSet dying = TABLE.files();
+        for (DataFile file : TABLE.files().all().toList()) {
+            Slice slice = new Slice("vectors-" + file.id() / 1024, file.id(), 1);
+            dying = dying.replace(file.withVector(new VectorRef(slice, 1, file.id() == 7 ? 1 : 2)));
+        }
+        for (FilePage page : TABLE.files().pages().values()) {
+            PackedFiles packed =
+                    PackedFiles.of(dying.between(page.firstId(), page.endId()).toList(), _ -> null);
+            dying = dying.packing(FilePage.of(packed, page.firstId(), 1), List.of(page.firstId()));
+        }
+        FileSet files = dying;
+
+        assertThat(files.matching(FileQuery.withDeletes(file -> file.sinceMillis() < 2))
+                        .map(DataFile::id))
+                .containsExactly(7L);
+        assertDecodesFew(() -> {
+            assertThat(files.vectorObjects().count()).isEqualTo(FILES / 1024);
+            assertThat(files.matching(FileQuery.withDeletes(file -> file.sinceMillis() < 1)))
+                    .isEmpty();
+            assertThat(files.liveDeletes(file -> !file.imported())).isEmpty();
+        });
+    }
+
+    private static void assertDecodesFew(Runnable queries) {
         queries.run();
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -90,7 +91,8 @@ class FileSetTest {
         }
         return random.nextBoolean()
                 ? files -> files.remove(old.id(), instant)
-                : files -> files.replace(old.withFoldedThrough(instant));
+                : files -> files.replace((fresh.vector() instanceof VectorRef grown ? old.withVector(grown) : old)
+                        .withFoldedThrough(instant));
     }
 
     private static List<Object> answers(FileSet set, long instant) {
@@ -110,7 +112,22 @@ class FileSetTest {
         FileQuery small = FileQuery.smallerThan(dice.nextInt(), dice.nextLong());
         FileQuery located = FileQuery.locatedAt(
                 set.between(from, 3 * to).map(file -> file.source().location()).collect(Collectors.toSet()));
-        for (FileQuery query : List.of(FileQuery.ANY, trait, small, located, trait.and(small), trait.or(located))) {
+        long time = dice.nextLong() >> dice.nextInt(64);
+        Predicate<FileDeletes> old = file -> file.sinceMillis() <= time && !file.imported();
+        answers.add(set.liveDeletes(old).collect(Collectors.toSet()));
+        answers.add(set.vectorObjects().collect(Collectors.toSet()));
+        FileQuery inObjects = FileQuery.withVectorIn(
+                set.vectorObjects().distinct().sorted().limit(2).collect(Collectors.toSet()));
+        for (FileQuery query : List.of(
+                FileQuery.ANY,
+                inObjects,
+                FileQuery.withDeletes(old),
+                FileQuery.withDeletes(file -> file.sinceMillis() > time),
+                trait,
+                small,
+                located,
+                trait.and(small),
+                trait.or(located))) {
             answers.add(List.of(
                     set.matching(query).toList(),
                     set.newestFirst(query).toList(),
