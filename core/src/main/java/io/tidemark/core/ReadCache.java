@@ -3,6 +3,8 @@ package io.tidemark.core;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -21,12 +23,15 @@ public final class ReadCache {
     private final Scheduler scheduler;
     private final Cache<CacheKey, Weighed> values;
     // Loads wait through the scheduler, not inside the cache's own locks.
-    private final Map<CacheKey, CompletableFuture<Object>> loading = new ConcurrentHashMap<>();
+    private final Map<CacheKey, CompletableFuture<Object>> loading;
 
     private final JobCache forJobs;
+    private final @Nullable Set<CacheKey> ahead;
 
     public ReadCache(Scheduler scheduler, long budgetBytes) {
         this.scheduler = scheduler;
+        this.loading = new ConcurrentHashMap<>();
+        this.ahead = null;
         this.forJobs = new JobCache(scheduler, (long) (JOB_BYTES_PER_CACHE_BYTE * budgetBytes));
         this.values = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -38,8 +43,19 @@ public final class ReadCache {
         }
     }
 
+    private ReadCache(ReadCache shared) {
+        this.scheduler = shared.scheduler;
+        this.values = shared.values;
+        this.loading = shared.loading;
+        this.forJobs = shared.forJobs;
+        this.ahead = ConcurrentHashMap.newKeySet();
+    }
+
     @SuppressWarnings("unchecked")
     public <T> T get(CacheKey key, Supplier<T> load, ToLongFunction<T> sizeInBytes) {
+        if (ahead != null) {
+            ahead.add(key);
+        }
         Weighed cached = values.getIfPresent(key);
         if (cached != null) {
             return (T) cached.value();
@@ -64,16 +80,27 @@ public final class ReadCache {
 
     /** A value that replaces another keeps the standing that the other's hits have earned. */
     public void put(CacheKey key, Object value, long sizeInBytes) {
+        if (ahead != null) {
+            ahead.add(key);
+            values.put(key, new Weighed(value, 0));
+            for (int i = 0; i < HITS_EXPECTED; i++) {
+                var unused = values.getIfPresent(key);
+            }
+        }
         values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, sizeInBytes + ENTRY_OVERHEAD_BYTES)));
     }
 
-    /** For a value that nobody has asked for yet, which a full cache would turn away for lack of hits. */
-    public void putExpected(CacheKey key, Object value, long sizeInBytes) {
-        put(key, value, 0);
-        for (int i = 0; i < HITS_EXPECTED; i++) {
-            var unused = values.getIfPresent(key);
-        }
-        put(key, value, sizeInBytes);
+    /**
+     * The same cache, for values that are loaded ahead of their use. A full cache would turn them away for lack of hits, so they
+     * are credited with some. In return their loader {@linkplain #withdraw withdraws} them when they are of no more use.
+     */
+    public ReadCache loadingAhead() {
+        return new ReadCache(this);
+    }
+
+    /** Removes what was got or put through this {@link #loadingAhead} view. */
+    public void withdraw() {
+        values.invalidateAll(Objects.requireNonNull(ahead));
     }
 
     /** For callers that gather their misses into one read. */

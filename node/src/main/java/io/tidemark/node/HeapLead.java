@@ -1,7 +1,9 @@
 package io.tidemark.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HeapLead {
     private static final long LONGEST_LEAD_BYTES = 2L << 30;
+    private static final String SOFT_LIMIT = "SoftMaxHeapSize";
     private static final long STEP_BYTES = 16 << 20;
     private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -36,11 +39,21 @@ final class HeapLead {
     /** Does nothing under another collector or system. */
     static void start() {
         heapFile().ifPresent(file -> {
+            collectInGoodTime();
             HeapLead lead = new HeapLead(Runtime.getRuntime().maxMemory());
             for (int i = 0; i < THREADS; i++) {
                 Thread.ofPlatform().name("heap-lead").daemon().start(() -> lead.keep(file));
             }
         });
+    }
+
+    /** Left alone, ZGC begins when nine tenths are full, and a burst of requests then stops every thread. */
+    private static void collectInGoodTime() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        if (Long.parseLong(jvm.getVMOption(SOFT_LIMIT).getValue()) >= heapBytes) {
+            jvm.setVMOption(SOFT_LIMIT, Long.toString(heapBytes / 4 * 3));
+        }
     }
 
     /** Where the next step begins, or -1 if the lead is long enough. A heap that is hardly used gets hardly any. */

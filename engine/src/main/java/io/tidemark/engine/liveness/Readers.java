@@ -55,6 +55,11 @@ public record Readers(
         return of(new ForwardingStore(store) {}, scheduler, new ReadCache(scheduler, AFRESH_CACHE_BYTES));
     }
 
+    /** See {@link ReadCache#loadingAhead}. */
+    public Readers loadingAhead() {
+        return of(store, scheduler, cache.loadingAhead());
+    }
+
     /** The same readers and cache, which take that object from these bytes. */
     public Readers having(String location, byte[] bytes) {
         return of(

@@ -60,8 +60,19 @@ final class Batches {
         for (long bytes = 0; end < candidates && end - first < most && bytes < MAX_BYTES; end++) {
             bytes += bytesAt.applyAsLong(addressOf.applyAsLong(end));
         }
+        end = end - first > lacking ? end : withWholeFiles(first, end, candidates, addressOf);
         planned += end - first;
         size = Math.min(MAX_ROWS, size * GROWTH);
+        return end;
+    }
+
+    /** Two batches that shared a file might read the same pages. */
+    private static int withWholeFiles(int first, int end, int candidates, IntToLongFunction addressOf) {
+        for (int cut = end; cut < candidates && cut > first + (end - first) / 2; cut--) {
+            if (Address.fileId(addressOf.applyAsLong(cut - 1)) != Address.fileId(addressOf.applyAsLong(cut))) {
+                return cut;
+            }
+        }
         return end;
     }
 }

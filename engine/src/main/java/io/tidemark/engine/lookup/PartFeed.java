@@ -1,8 +1,10 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.JobCosts;
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
@@ -13,10 +15,16 @@ import io.tidemark.format.tail.ComingParts;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +35,10 @@ import org.slf4j.LoggerFactory;
 final class PartFeed {
     private static final Logger LOG = LoggerFactory.getLogger(PartFeed.class);
     private static final int MOST_AT_ONCE = 16;
+    private static final int MOST_TRACKED = 8192;
+
+    /** @param seenAt an instant before its commit */
+    private record Prepared(@Nullable KeysRef keys, long seenAt, ReadCache values) {}
 
     private final Readers readers;
     private final TableSource source;
@@ -60,6 +72,8 @@ final class PartFeed {
 
     private void follow() {
         long last = Long.MAX_VALUE;
+        long settled = 0;
+        Deque<Prepared> prepared = new ArrayDeque<>();
         while (!busy.in(source.known()).isEmpty()) {
             Optional<ComingPart.Some> coming = source.freshHashes().partsAfter(last);
             if (coming.isEmpty()) {
@@ -67,18 +81,41 @@ final class PartFeed {
                 return;
             }
             last = coming.get().last();
-            coming.get().parts().forEach(this::startToPrepare);
+            TableState state = source.known();
+            for (ComingPart part : coming.get().parts()) {
+                Readers ahead = readers.loadingAhead();
+                prepared.addLast(new Prepared(part.part().keys(), state.instant(), ahead.cache()));
+                startToPrepare(part, ahead);
+            }
+            if (TableView.settledInstant(state) > settled) {
+                settled = TableView.settledInstant(state);
+                withdrawSettled(prepared, state);
+            }
+            while (prepared.size() > MOST_TRACKED) {
+                prepared.removeFirst();
+            }
         }
     }
 
-    private void startToPrepare(ComingPart coming) {
+    private static void withdrawSettled(Deque<Prepared> prepared, TableState state) {
+        Set<KeysRef> inTail = new HashSet<>();
+        state.tail().commits().values().forEach(commit -> inTail.addAll(commit.parts()));
+        long settled = TableView.settledInstant(state);
+        for (Iterator<Prepared> each = prepared.iterator(); each.hasNext(); ) {
+            Prepared part = each.next();
+            if (part.seenAt() < settled && !inTail.contains(part.keys())) {
+                part.values().withdraw();
+                each.remove();
+            }
+        }
+    }
+
+    private void startToPrepare(ComingPart coming, Readers ahead) {
         if (preparing.get() < MOST_AT_ONCE) {
             preparing.incrementAndGet();
             readers.scheduler().start(() -> {
                 try {
-                    JobCosts.of(
-                            "PrepareParts",
-                            () -> prepare(coming.part(), readers.having(coming.location(), coming.bytes())));
+                    JobCosts.of("PrepareParts", () -> prepare(coming, ahead));
                 } catch (TidemarkException e) {
                     LOG.debug("Cannot prepare a part; lookups load what they need, and report their own errors", e);
                 } finally {
@@ -88,7 +125,11 @@ final class PartFeed {
         }
     }
 
-    private Part prepare(Part part, Readers atHand) {
+    /** @param ahead for what is of use only while the tail has the part */
+    private Part prepare(ComingPart coming, Readers ahead) {
+        Part part = coming.part();
+        Readers lasting = readers.having(coming.location(), coming.bytes());
+        Readers atHand = ahead.having(coming.location(), coming.bytes());
         TableState state = source.known();
         if (part.keys() instanceof KeysRef keys && keys.count() > 0) {
             views.expect(keys, atHand.keySets());
@@ -97,14 +138,15 @@ final class PartFeed {
         if (part.data() instanceof ParquetSource file) {
             for (Index index : busy.in(state)) {
                 IndexSpec spec = index.spec();
-                FileEntries entries = new FileEntries(atHand, spec.terms(), spec.carried());
+                boolean ofRecordKey = spec.encodesKeyOf(state.schema());
+                FileEntries entries = new FileEntries(ofRecordKey ? atHand : lasting, spec.terms(), spec.carried());
                 List<Shard> shards = part.entries().get(index.id());
                 if (shards == null) {
                     if (spec.covering()) {
                         var unused = entries.keep(file);
                     }
-                } else if (!spec.encodesKeyOf(state.schema())) {
-                    shards.forEach(shard -> atHand.runs().loadWhole(spec.layout(), shard));
+                } else if (!ofRecordKey) {
+                    shards.forEach(shard -> lasting.runs().loadWhole(spec.layout(), shard));
                 } else if (spec.covering()) {
                     entries.keepFrom(file, shards);
                 }

@@ -43,6 +43,11 @@ final class ResumingRows extends Lookahead<Row> {
 
     interface Query {
         Iterator<Row> rowsAfter(TableState state, PageToken place, ReadRoom room);
+
+        /** From now on it reads only what its state names. Returns whether its last rows came otherwise. */
+        default boolean givesUpShortcuts() {
+            return false;
+        }
     }
 
     private final Scheduler scheduler;
@@ -186,7 +191,9 @@ final class ResumingRows extends Lookahead<Row> {
                 if (attempt == MAX_ATTEMPTS) {
                     throw damage;
                 }
-                state = recovery.forRowsAfter(damage, state, start.instant());
+                if (!query.givesUpShortcuts()) {
+                    state = recovery.forRowsAfter(damage, state, start.instant());
+                }
                 startAgain(room.frugal());
             } catch (TidemarkException e) {
                 recovery.noteFailure(e);

@@ -111,6 +111,7 @@ record RunFilters(Readers readers, TablePaths table, IndexSpec index) {
         // With the entries of dropped files, which a lookup on an older state may still want.
         Run whole = new Run(new long[run.fileIds().length], run.fileRows(), run.shards());
         HashFilter filter = new HashFilter(entries(run), KeyHash.BITS);
+        Gathered hashes = new Gathered(filter);
         try {
             if (index.covering()) {
                 readers.runs()
@@ -118,16 +119,42 @@ record RunFilters(Readers readers, TablePaths table, IndexSpec index) {
                                 whole,
                                 List.of(KeyRange.startingWith(new byte[0])),
                                 (bytes, start, end, _, _) ->
-                                        filter.add(KeyHash.of(bytes, start, CoveringKeys.endOfKey(bytes, start, end))));
+                                        hashes.add(KeyHash.of(bytes, start, CoveringKeys.endOfKey(bytes, start, end))));
             } else {
-                readers.runs().scan(index.layout(), whole, (hash, _, _) -> filter.add(hash));
+                readers.runs().scan(index.layout(), whole, (hash, _, _) -> hashes.add(hash));
             }
-            readers.cache().putExpected(key, new Entry(probesLeft, filter), filter.memoryBytes());
+            hashes.flush();
+            readers.cache().put(key, new Entry(probesLeft, filter), filter.memoryBytes());
         } catch (TidemarkException e) {
             LOG.debug("Cannot make a filter of run {}; lookups read the run, and report their own errors", key, e);
             probesLeft.set(price(run));
         }
         return filter;
+    }
+
+    /** A sorted run's hashes lie all over the filter. Added in a short loop, their misses of the processor's caches overlap. */
+    private static final class Gathered {
+        private final HashFilter filter;
+        private final long[] hashes = new long[1024];
+        private int count;
+
+        Gathered(HashFilter filter) {
+            this.filter = filter;
+        }
+
+        void add(long hash) {
+            hashes[count++] = hash;
+            if (count == hashes.length) {
+                flush();
+            }
+        }
+
+        void flush() {
+            for (int i = 0; i < count; i++) {
+                filter.add(hashes[i]);
+            }
+            count = 0;
+        }
     }
 
     private static long entries(Run run) {

@@ -18,7 +18,7 @@ record SearchedRuns(List<StoredRun> runs, int spared) {
     private record Key(TablePaths origin, long index, boolean afterTail) implements CacheKey {}
 
     /** The cache must not keep a state that its server has left. */
-    private record Latest(WeakReference<TableState> state, SearchedRuns runs) {}
+    private record Latest(WeakReference<TableState> state, WeakReference<Index> index, SearchedRuns runs) {}
 
     /** @param afterTail for record keys that the tail has been asked for */
     static SearchedRuns of(TableView view, Index index, boolean afterTail) {
@@ -28,11 +28,16 @@ record SearchedRuns(List<StoredRun> runs, int spared) {
         }
         ReadCache cache = view.readers().cache();
         Key key = new Key(state.paths(), index.id(), afterTail);
-        if (cache.ifPresent(key) instanceof Latest latest && latest.state().refersTo(state)) {
+        if (cache.ifPresent(key) instanceof Latest latest
+                && latest.state().refersTo(state)
+                && latest.index().refersTo(index)) {
             return latest.runs();
         }
         SearchedRuns chosen = choose(view, index, afterTail);
-        cache.put(key, new Latest(new WeakReference<>(state), chosen), (long) BYTES_PER_RUN * chosen.runs.size());
+        cache.put(
+                key,
+                new Latest(new WeakReference<>(state), new WeakReference<>(index), chosen),
+                (long) BYTES_PER_RUN * chosen.runs.size());
         return chosen;
     }
 

@@ -77,7 +77,8 @@ public final class TableReader {
     private final CacheWarmer warmth;
     private final BusyIndexes busy;
     private final PartFeed parts;
-    private final RunLoader runs;
+    private final NewsLoader news;
+    private final StandIns standIns;
     private final PageMaps maps;
     private final HeavyDebt heavyDebt;
     private final long smallRunRows;
@@ -106,7 +107,8 @@ public final class TableReader {
         this.smallRunRows = context.settings().smallRunRows();
         this.busy = new BusyIndexes(context.scheduler(), smallRunRows);
         this.parts = new PartFeed(readers, source, views, busy);
-        this.runs = new RunLoader(readers, source, busy, smallRunRows);
+        this.news = new NewsLoader(readers, source, busy, smallRunRows);
+        this.standIns = new StandIns(news);
     }
 
     /**
@@ -266,7 +268,10 @@ public final class TableReader {
         if (busy.note(question.index().id(), question.ranges().ranges().size())
                 && !context.store().distance().near()) {
             parts.keepRunning();
-            runs.keepUpWith(state);
+            news.keepUpWith(source.known());
+            standIns.begin(state, question.index().id());
+        } else {
+            standIns.end(question.index().id());
         }
     }
 
@@ -284,7 +289,10 @@ public final class TableReader {
             ReadOptions options,
             BiConsumer<TableState, Question> check) {
         KeptFetches fetches = new KeptFetches(maps::fetch);
-        return new SpeculativeLookup(source, state -> {
+        return new SpeculativeLookup(source, fresh -> {
+                    TableState state = options.maxLag().isZero() || options.namedInstant() != null
+                            ? fresh
+                            : news.loadedWithin(options.maxLag(), fresh, indexName);
                     Question question = question(state, indexName, condition, files, options);
                     check.accept(state, question);
                     return answer(state, question, options, fetches);
@@ -299,8 +307,28 @@ public final class TableReader {
 
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
         ReadTrace trace = new ReadTrace(options.explain());
-        ResumingRows.Query query =
-                (now, after, room) -> rows(question, now, after, options.limit(), fetches, room, trace);
+        ResumingRows.Query query = new ResumingRows.Query() {
+            private boolean mayStandIn = true;
+            private boolean stoodIn;
+
+            @Override
+            @SuppressWarnings("ReferenceEquality")
+            public Iterator<Row> rowsAfter(TableState now, PageToken after, ReadRoom room) {
+                long instant = question.start().instant();
+                TableView view =
+                        views.at(heavyDebt.awaitPayment(now, question.index().id(), instant), instant);
+                Index real = ready(view.state().index(question.index().id()));
+                Index searched = mayStandIn ? standIns.searched(view.state(), real) : real;
+                stoodIn = searched != real;
+                return rows(question, view, searched, after, options.limit(), fetches, room, trace);
+            }
+
+            @Override
+            public boolean givesUpShortcuts() {
+                mayStandIn = false;
+                return stoodIn;
+            }
+        };
         return new Answer(
                 question.start(),
                 question.columns(),
@@ -389,27 +417,33 @@ public final class TableReader {
 
     private Iterator<Row> rows(
             Question question,
-            TableState state,
+            TableView view,
+            Index searched,
             PageToken place,
             long limit,
             KeptFetches fetches,
             ReadRoom room,
             ReadTrace trace) {
-        long instant = question.start().instant();
-        TableView view = views.at(heavyDebt.awaitPayment(state, question.index().id(), instant), instant);
         IndexSpec index = question.index();
         long after = place.lastAddress();
         if (place.lastKey() != null) {
             return inIndexOrder(
-                    question, view, place.lastEntry(view, question.firstMatches()), limit, fetches, room, trace);
+                    question,
+                    view,
+                    searched,
+                    place.lastEntry(view, question.firstMatches()),
+                    limit,
+                    fetches,
+                    room,
+                    trace);
         }
         if (index.covering()
                 && !question.takenWhole()
                 && question.asked().covered()
-                && coveredByAddress(question, view, after, limit, trace) instanceof Iterator<Row> covered) {
+                && coveredByAddress(question, view, searched, after, limit, trace) instanceof Iterator<Row> covered) {
             return covered;
         }
-        CandidateFinder finder = finder(view, question, trace);
+        CandidateFinder finder = new CandidateFinder(view, searched, question.ranges(), question.files(), trace);
         if (!question.needsNoValues() || limit <= mostKeysFetched || finder.seeksOneRecordKey()) {
             RowFetcher fetcher = fetcher(view, question, fetches, room, trace);
             return question.takenWhole()
@@ -425,7 +459,7 @@ public final class TableReader {
         Supplier<LongPredicate> exempt =
                 needsManyKeys && candidates.length < MOST_ROWS_PROBED ? untouched.among(view, candidates) : null;
         if (needsManyKeys && exempt == null) {
-            TableView settled = views.at(views.settled(state, view.instant(), false), view.instant());
+            TableView settled = views.at(views.settled(view.state(), view.instant(), false), view.instant());
             return Lookup.rows(
                     settled,
                     finder(settled, question, trace),
@@ -468,12 +502,12 @@ public final class TableReader {
     private Iterator<Row> inIndexOrder(
             Question question,
             TableView view,
+            Index index,
             Entry after,
             long limit,
             KeptFetches fetches,
             ReadRoom room,
             ReadTrace trace) {
-        Index index = ready(view.state().index(question.index().id()));
         boolean covered = !question.ranges().mayRepeatRowsOf(index.spec())
                 && question.asked().covered();
         if (covered) {
@@ -496,8 +530,7 @@ public final class TableReader {
 
     /** Null if there are too many entries to sort. */
     private @Nullable Iterator<Row> coveredByAddress(
-            Question question, TableView view, long after, long limit, ReadTrace trace) {
-        Index index = ready(view.state().index(question.index().id()));
+            Question question, TableView view, Index index, long after, long limit, ReadTrace trace) {
         OrderedLookup lookup = new OrderedLookup(
                 new EntryFinder(view, index, question.ranges(), question.files(), trace),
                 new CoveredRows(view, question.asked())::withoutKeys,

@@ -166,7 +166,7 @@ public final class RunReader {
     public void loadWhole(Layout layout, Shard shard) {
         ShardReader whole =
                 ShardReader.open(store, cache, limits, layout, shard.address()).withBlocks(store, scheduler);
-        cache.putExpected(shard.address(), whole, whole.memoryBytes());
+        cache.put(shard.address(), whole, whole.memoryBytes());
     }
 
     private int visit(Layout layout, Run run, List<Span> spans, boolean backwards, Wanted wanted, Visitor visitor) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds deletes in shards, in three steps that each read what they lack together: heads, blocks and digests. */
@@ -69,7 +70,7 @@ public final class DeleteLogReader {
             blocks.addAll(blocksIn(
                     head, passing(head.shard(), all, filters.get(head.shard().slice()))));
         }
-        return read(blocks, true);
+        return blocks.isEmpty() ? new DigestRows() : read(blocks, true);
     }
 
     /** The same for long ranges, which would push the blocks of lookups out of the cache. */
@@ -108,6 +109,18 @@ public final class DeleteLogReader {
     /** Puts what every lookup needs of the shards into the cache. */
     public void loadHeads(List<DeleteLogShard> shards) {
         heads(shards, true);
+    }
+
+    /** Puts all of a shard into the cache, with a filter of its addresses. */
+    public void loadWhole(DeleteLogShard shard) {
+        DeleteLogFormat.Head head = heads(List.of(shard), true).get(0);
+        AddressRanges all = AddressRanges.of(shard.first(), shard.last() + 1);
+        open(
+                IntStream.range(0, head.ends().length)
+                        .mapToObj(number -> new Section(head, number, all))
+                        .toList(),
+                true);
+        cache.get(new FilterKey(shard.slice()), () -> makeFilter(head), HashFilter::memoryBytes);
     }
 
     private static List<DeleteLogShard> touched(List<DeleteLogShard> shards, AddressRanges ranges) {
@@ -150,6 +163,9 @@ public final class DeleteLogReader {
     }
 
     private static AddressRanges passing(DeleteLogShard shard, AddressRanges rows, @Nullable HashFilter filter) {
+        if (filter != null && rows.from().length == 1) {
+            return filter.mayContain(hash(rows.from()[0])) ? rows : AddressRanges.exactly(new long[0]);
+        }
         return filter == null
                 ? rows
                 : AddressRanges.exactly(Arrays.stream(

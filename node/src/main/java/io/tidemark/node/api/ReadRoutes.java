@@ -108,7 +108,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
 
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition =
-                columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.stateFor(options)));
+                columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");

@@ -33,6 +33,13 @@ final class ReadTarget {
         return chosen;
     }
 
+    /** For a read that has begun, and so has brought the known state up to date. */
+    TableState justRead() {
+        return (chosen == null ? server.reader(name) : server.reader(chosen))
+                .source()
+                .known();
+    }
+
     /** The table as a read with these options would find it. */
     TableState stateFor(ReadOptions options) {
         return options.namedInstant() instanceof Long instant

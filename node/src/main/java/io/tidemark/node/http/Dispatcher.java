@@ -1,5 +1,7 @@
 package io.tidemark.node.http;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.core.ErrorCode;
@@ -35,7 +37,21 @@ final class Dispatcher extends Handler.Abstract {
             .put(HttpHeader.CACHE_CONTROL, "no-store")
             .asImmutable();
 
+    private static final int MOST_PATHS_REMEMBERED = 512;
+
     private record Outcome(String route, int status) {}
+
+    private record Address(RouteTable routes, String method, String path) {
+        Optional<RouteTable.Match> match() {
+            return routes.find(method, path);
+        }
+    }
+
+    /** Trying the routes' patterns in turn costs a twentieth of a lookup. */
+    private final Cache<Address, Optional<RouteTable.Match>> matches = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MOST_PATHS_REMEMBERED)
+            .build();
 
     private final Guard guard;
     private final Admission admission;
@@ -66,7 +82,8 @@ final class Dispatcher extends Handler.Abstract {
         String name = "none";
         try {
             String path = Request.getPathInContext(request);
-            RouteTable.Match match = routes().find(request.getMethod(), path).orElse(null);
+            RouteTable.Match match = matches.get(new Address(routes(), request.getMethod(), path), Address::match)
+                    .orElse(null);
             if (match == null) {
                 guard.identify(request);
                 throw ErrorCode.NOT_FOUND.error("This node has no route " + request.getMethod() + " " + path);

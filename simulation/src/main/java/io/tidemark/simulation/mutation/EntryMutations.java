@@ -45,7 +45,15 @@ final class EntryMutations {
                     "searched-runs",
                     "The choice of runs holds for one state",
                     "Use it for later ones",
-                    new Edit("SearchedRuns", "latest.state().refersTo(state)", "true")),
+                    new Edit(
+                            "SearchedRuns",
+                            "latest.state().refersTo(state) && latest.index().refersTo(index)",
+                            "true")),
+            new Mutation(
+                    "stand-in-files",
+                    "Earlier runs stand in for a new one only if they have all its files",
+                    "Let some do",
+                    new Edit("StandIns", "files.isEmpty() ? inputs : List.of()", "inputs")),
             new Mutation(
                     "entry-window",
                     "A full window of entries is followed by one that starts after its last entry",

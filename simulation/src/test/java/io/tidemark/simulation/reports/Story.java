@@ -75,7 +75,11 @@ final class Story {
     }
 
     static void tellOfQuickNodes(long seed, int servers, Consumer<Story> script) {
-        Cluster cluster = new Cluster(new World(seed, null), TAGGED, Retention.DEFAULT, NO_BACKGROUND_UPKEEP);
+        tellOfQuickNodes(seed, servers, TAGGED, script);
+    }
+
+    static void tellOfQuickNodes(long seed, int servers, Schema schema, Consumer<Story> script) {
+        Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP);
         cluster.makeNodesQuick();
         tell(cluster, servers, script);
     }
