@@ -11,7 +11,6 @@ from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 
-import pyarrow as pa
 import urllib3
 from proxy import Proxy
 from tidemark import Client, TidemarkError, between, equals, is_null, one_of, prefix
