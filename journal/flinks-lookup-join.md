@@ -32,6 +32,8 @@ By its reused buffers that could also have mixed two rows' maps in silence. A lo
 | Also its other gains of the same day, such as filters of runs | **16 of 1,024** | 21.8 to 27.5 | 22.1 to 26.8; 14.4 to 18.8 in a run of the first 320,000 rows |
 | The same, with Flink's default of 100 waiting rows | | 7.5 to 8.0 | |
 
+With the lock, two runs on a folder gave **17.9 to 22.5**, and only the first turn of each was under 20. Taking the lock once for a batch gave 19.2 to 22.1 and was not kept. The machine was busier by then, so what the lock costs is not known.
+
 I expected the batching to decide the rate, and it hardly did. At first 84% of the server's samples were in decoding a block for one key, about 170 µs a row. The server's CPU is still the limit, at about 100 µs a row, so it takes two of its cores to feed a task.
 The index of this benchmark fits the server's memory. By reasoning, one that is cached nowhere is bound by 256 reads at once, or 8,500 keys a second at 30 ms.
 A connector cannot raise Flink's limit of waiting rows, so the manual's example sets it.
