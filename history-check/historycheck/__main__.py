@@ -31,6 +31,10 @@ def main() -> int:
         parser.error("Cannot slow a store that is not started here. Give --store s3, and no --url.")
     if options.command == "run" and not 0 <= options.share_held <= 1:
         parser.error(f"Invalid share, {options.share_held:g}: it must be from 0 to 1.")
+    if options.command == "run" and options.several_stores and options.separate:
+        parser.error("Cannot use --several-stores with --separate.")
+    if options.command == "run" and options.lose_store and not (options.several_stores and options.store == "folder"):
+        parser.error("Cannot lose a store without --several-stores and --store folder.")
     match options.command:
         case "node-options":
             print(*NODE_OPTIONS)
@@ -94,6 +98,8 @@ def _parser() -> argparse.ArgumentParser:
     )
     run.add_argument("--store", choices=["s3", "folder"], default="s3", help="s3 is MinIO behind proxies (default: s3)")
     run.add_argument("--separate", action="store_true", help="give each node its own network and disk; needs root")
+    run.add_argument("--several-stores", action="store_true", help="add two data and two upload stores, which go away")
+    run.add_argument("--lose-store", action="store_true", help="with several folders, lose and retire one on the way")
     clocks = run.add_mutually_exclusive_group()
     clocks.add_argument("--stop-clocks", action="store_true", help="also suspend nodes with their clocks; needs cc")
     clocks.add_argument("--faketime", type=Path, help="libfaketimeMT.so.1, with which the nodes' clocks are moved")

@@ -16,6 +16,7 @@ CALLS = "calls.jsonl.gz"
 FAULTS = "faults.jsonl"
 NO_REPLY = 0
 LEVEL_RELEASED = "restart-at-newest-level"
+STORE_LOST = "store-lost"
 # The feature level of the last release, at which a trial begins.
 HELD_LEVEL = 3
 

@@ -14,7 +14,8 @@ from ..load.follower import CATALOG, catalog_properties
 from ..record import HELD_LEVEL, Json
 from .clock import Clock
 from .disk import Disk
-from .link import Link
+from .further import FurtherStore
+from .link import Link, Mode
 from .lost_time import LostTime
 from .minio import BUCKET, minio
 from .network import STORE, Network
@@ -41,6 +42,7 @@ NODE_OPTIONS = [
 ]
 HOLD_LEVEL = f"--feature-level={HELD_LEVEL}"
 _CHECK_HISTORY = Path(__file__).parents[3] / "bin/check-history"
+_FURTHER_STORES = ["data-1", "data-2", "upload-1", "upload-2"]
 _LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
 
@@ -60,6 +62,7 @@ class Cluster:
         self.client_environment: dict[str, str] = {}
         self.network = Network() if separate else None
         self.store_disk: Disk | None = None
+        self.further: list[FurtherStore] = []
         self._program = program
         self._first = first
         self._folder = folder
@@ -83,21 +86,24 @@ class Cluster:
         return self.servers + self.workers
 
     @contextlib.asynccontextmanager
-    async def running(self, store: str, servers: int, workers: int) -> AsyncIterator[None]:
+    async def running(self, store: str, servers: int, workers: int, several_stores: bool) -> AsyncIterator[None]:
         Path(self.lake).mkdir(parents=True)
         self.source.mkdir()
         lines = [f"{key}={value}\n" for key, value in catalog_properties(self.source).items()]
         (self._folder / "catalog.properties").write_text("".join(lines))
         with self._cleanup:
+            secret = secrets.token_hex(16)
             if store == "s3":
                 self._minio_port = next(self._ports)
-                self.client_environment = self._cleanup.enter_context(minio(self._folder, self._minio_port))
+                self.client_environment = self._cleanup.enter_context(minio(self._folder, self._minio_port, secret))
                 self._environment |= self.client_environment
                 self.lake = f"s3://{BUCKET}/lake"
             elif self.network:
                 self.store_disk = self._disk(self._folder / "store")
             if store != "s3":
                 await self._mark_folder()
+            if several_stores:
+                self.further = [await self._further_store(name, secret) for name in _FURTHER_STORES]
             self.servers = [await self._start_node("server", number) for number in range(servers)]
             self.workers = [await self._start_node("worker", number) for number in range(workers)]
             for node in self.nodes:
@@ -114,6 +120,31 @@ class Cluster:
                 break
             await asyncio.sleep(0.2)
         raise RuntimeError(f"Cannot start {node.name}. See {node.log}.")
+
+    async def lose(self, store: FurtherStore) -> None:
+        """Retires a data folder, which then comes back."""
+        main = self._folder / "store" / "tidemark"
+        with store.away(Mode.BROKEN):
+            await asyncio.to_thread(store.salvage, main)
+            # It is refused until the feature level has risen.
+            for _ in range(20):
+                command = [self._program, "retire-store", store.address, f"--store={main}"]
+                retiring = await asyncio.create_subprocess_exec(*map(str, command), env=os.environ | self._environment)
+                if await retiring.wait() == 0:
+                    self.further.remove(store)
+                    return
+                await asyncio.sleep(2)
+        raise RuntimeError(f"Cannot retire {store.address}")
+
+    async def _further_store(self, name: str, secret: str) -> FurtherStore:
+        option, folder = f"--{name.split('-')[0]}-store", self._folder / name
+        folder.mkdir()
+        if not self._minio_port:
+            return FurtherStore(option, str(folder))
+        port = next(self._ports)
+        self._cleanup.enter_context(minio(folder, port, secret, name))
+        link, endpoint = await self._link(_LOOPBACK, port)
+        return FurtherStore(option, f"s3://{name}/tidemark?endpoint={endpoint}", link)
 
     async def _mark_folder(self) -> None:
         marking = await asyncio.create_subprocess_exec(
@@ -147,6 +178,7 @@ class Cluster:
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
         node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS, *self._overrides]
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
+        node.command += [f"{further.option}={further.address}" for further in self.further]
         node.command += [HOLD_LEVEL] if role == "server" else []
         node.start()
         self._cleanup.callback(node.kill)

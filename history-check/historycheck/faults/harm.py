@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import signal
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -20,7 +21,8 @@ def is_possible(cluster: Cluster, kind: Kind) -> bool:
     lacks_link = (kind.store_link and not node.store_link) or (kind.peer_link and not node.peer_link)
     lacks_network = (kind.packets or kind.process == "power") and not cluster.network
     lacks_clock = (kind.moves_clock and not node.clock) or (kind.stops_clocks and not node.lost_time)
-    return not lacks_link and not lacks_network and not lacks_clock
+    lacks_stores = kind.further_store and not cluster.further
+    return not lacks_stores and not lacks_link and not lacks_network and not lacks_clock
 
 
 @contextlib.asynccontextmanager
@@ -29,6 +31,8 @@ async def harm(cluster: Cluster, kind: Kind, victims: list[Node]) -> AsyncIterat
         for node in victims:
             mend.enter_context(_set(node.store_link, kind.store_link))
             mend.enter_context(_set(node.peer_link, kind.peer_link))
+        if kind.further_store and (present := [store for store in cluster.further if not store.busy]):
+            mend.enter_context(random.choice(present).away(kind.further_store))
         if kind.packets and cluster.network:
             mend.enter_context(cluster.network.dropping(_routes(cluster, kind, victims)))
         if kind.process and kind.store_link:

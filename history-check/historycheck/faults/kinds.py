@@ -12,6 +12,7 @@ class Kind:
     process: Literal["kill", "terminate", "freeze", "power"] | None = None
     disk: Literal["old", "empty"] | None = None
     store_link: Mode | None = None
+    further_store: Mode | None = None
     peer_link: Mode | None = None
     packets: Literal["peers", "one-way", "peers-and-store", "everyone"] | None = None
     moves_clock: bool = False
@@ -37,6 +38,8 @@ KINDS = {
     "store-silent": Kind("all", store_link=Mode.SILENT),
     "store-away": Kind("all", store_link=Mode.BROKEN),
     "store-loses-replies": Kind("all", store_link=Mode.LOSSY),
+    "one-store-away": Kind("all", further_store=Mode.BROKEN),
+    "one-store-silent": Kind("all", further_store=Mode.SILENT),
     "partition-one": Kind(packets="peers"),
     "partition-worker": Kind("worker", packets="peers"),
     "partition-one-way": Kind(packets="one-way"),

@@ -14,9 +14,9 @@ BUCKET = "history"
 
 
 @contextlib.contextmanager
-def minio(folder: Path, port: int) -> Iterator[dict[str, str]]:
+def minio(folder: Path, port: int, secret: str = "", bucket: str = BUCKET) -> Iterator[dict[str, str]]:
     """Yields its address and credentials as environment variables."""
-    user, secret, address = "history", secrets.token_hex(16), f"127.0.0.1:{port}"
+    user, secret, address = "history", secret or secrets.token_hex(16), f"127.0.0.1:{port}"
     environment = os.environ | {"MINIO_ROOT_USER": user, "MINIO_ROOT_PASSWORD": secret}
     environment |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
     command = ["minio", "server", "--quiet", "--address", address, str(folder / "store")]
@@ -26,7 +26,7 @@ def minio(folder: Path, port: int) -> Iterator[dict[str, str]]:
     ):
         try:
             deadline = time.monotonic() + 120
-            while not s3_put(f"http://{address}/{BUCKET}", f"{user}:{secret}", b""):
+            while not s3_put(f"http://{address}/{bucket}", f"{user}:{secret}", b""):
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"Cannot start MinIO. See {log.name}.")
                 time.sleep(0.2)

@@ -8,7 +8,7 @@ from pathlib import Path
 from random import Random
 
 from ..load.tables import tables
-from ..record import LEVEL_RELEASED, Fault, add_fault, now
+from ..record import LEVEL_RELEASED, STORE_LOST, Fault, add_fault, now
 from .cluster import Cluster, get
 from .harm import harm, is_possible
 from .kinds import KINDS, Kind
@@ -33,16 +33,26 @@ class Nemesis:
             raise SystemExit(f"Cannot make all of {names} with these options. See docs/history-check.md.")
         self._deck = self._deal()
 
-    async def work(self, seconds: float, share_held: float, at_once: int) -> None:
+    async def work(self, seconds: float, share_held: float, at_once: int, lose_store: bool) -> None:
         """The faults go on while the level is released, and that time does not count."""
 
         async def keep_time() -> None:
             await asyncio.sleep(seconds * share_held)
             if share_held < 1:
                 await self._upgrade()
+            if lose_store:
+                await self._lose_store()
             self._until = now() + seconds * (1 - share_held)
 
         await asyncio.gather(keep_time(), *(self._one_after_another() for _ in range(at_once)))
+
+    async def _lose_store(self) -> None:
+        store = self._cluster.further[0]
+        while store.busy:
+            await asyncio.sleep(0.1)
+        start = now()
+        await self._cluster.lose(store)
+        add_fault(self._folder, Fault(STORE_LOST, start, now(), [node.peer_url for node in self._cluster.nodes]))
 
     async def _upgrade(self) -> None:
         """Restarts the nodes one at a time, as an operator would."""

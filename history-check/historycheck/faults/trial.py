@@ -20,7 +20,7 @@ async def trial(folder: Path, options: Namespace) -> None:
     first = options.upgrade_from or options.program
     cluster = Cluster(options.program, first, folder / "cluster", options.separate, options.faketime, options.set)
     cluster.stops_clocks = options.stop_clocks
-    async with cluster.running(options.store, options.servers, options.workers):
+    async with cluster.running(options.store, options.servers, options.workers, options.several_stores):
         arguments = [f"--dir={folder}", f"--lake={cluster.lake}", f"--seed={options.seed}", f"--rate={options.rate}"]
         arguments += [f"--seconds={options.seconds + 600}", *(f"--url={node.url}" for node in cluster.servers)]
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
@@ -39,7 +39,7 @@ async def trial(folder: Path, options: Namespace) -> None:
             assert clients.stdout
             if (await clients.stdout.readline()).decode().strip() == LOAD_BEGINS:
                 await Nemesis(cluster, folder, options.seed, options.fault).work(
-                    options.seconds, options.share_held, options.at_once
+                    options.seconds, options.share_held, options.at_once, options.lose_store
                 )
                 for node in cluster.nodes:
                     if node.has_exited():

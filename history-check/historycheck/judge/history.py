@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from ..record import Call, Fault
+from ..record import STORE_LOST, Call, Fault
 from .answers import judge_answers
 from .builds import Build, gather_builds, judge_build
 from .commits import Commit, gather_commits, judge_commits
@@ -34,7 +34,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     for fault in faults:
         if fault.kind == "exited-unasked":
             verdict.require(Promise.RECOVERS, False, fault.nodes, "exited with no fault made")
-    record = [call for call in record if "malformed" not in call.reply]
+    record = [call for call in record if "malformed" not in call.reply and not _names_a_lost_run(call, faults)]
 
     clocks = [0, *(fault.clock_seconds for fault in faults)]
     skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
@@ -79,6 +79,12 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     verdict.figures["commits_by_level"] = commits_by_level
     verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
     return verdict
+
+
+def _names_a_lost_run(call: Call, faults: list[Fault]) -> bool:
+    """A read may, until the run is rebuilt. The last checks show that it was."""
+    lost = any(fault.kind == STORE_LOST and fault.start < call.end for fault in faults)
+    return lost and call.kind in ("lookup", "verify", "plan") and ".run: it is missing" in call.reply.get("message", "")
 
 
 def _judge_recovery(table: str, calls: list[Call], verdict: Verdict) -> None:

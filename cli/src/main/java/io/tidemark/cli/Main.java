@@ -5,6 +5,7 @@ import io.tidemark.bench.DemoCommand;
 import io.tidemark.cli.cluster.ClusterCommand;
 import io.tidemark.cli.cluster.InitCommand;
 import io.tidemark.cli.cluster.RestoredCommand;
+import io.tidemark.cli.cluster.RetireStoreCommand;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.iceberg.ExportCommand;
 import io.tidemark.cli.index.IndexCommand;
@@ -44,6 +45,7 @@ public final class Main implements Terminal.Owner {
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            RetireStoreCommand.class,
             TableCommand.class,
             FollowTable.class,
             ImportCommand.class,

@@ -50,6 +50,11 @@ public final class StoreFault extends TidemarkException {
         return behind(error).map(fault -> fault.unread);
     }
 
+    /** A whole store's fault does not know which object was wanted. */
+    public StoreFault ofReading(String location, String uri) {
+        return unread != null ? this : new StoreFault(kind, location, "Cannot read " + uri + ". " + getMessage(), this);
+    }
+
     public Kind kind() {
         return kind;
     }

@@ -159,8 +159,8 @@ public final class Node implements AutoCloseable {
             stops.push(opened::close);
             return opened;
         });
-        storeWait.until(cluster.tenancies()::acquire);
-        cluster.tenancies().keepRenewing();
+        storeWait.until(cluster::acquire);
+        cluster.keepRenewing();
         Reserve reserve = new Reserve(cluster, scheduler);
         storeWait.until(() -> {
             try {

@@ -3,12 +3,14 @@ package io.tidemark.store;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.health.ClusterHealth;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.WatchedStore;
+import io.tidemark.store.s3.S3Errors;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -38,10 +40,11 @@ public final class ClusterStore implements ObjectStore {
     private static final String INCOMING = "incoming/";
     private static final List<String> LOG_FOLDERS = List.of("log/", "catalog/", "nodes/", StoreProbe.FOLDER);
 
-    private static final Duration UPLOAD_STORE_WAIT = Duration.ofSeconds(3);
+    private static final Duration WAIT_AT_A_START = Duration.ofSeconds(3);
 
     private final StoreConfig config;
-    private final SystemScheduler scheduler = new SystemScheduler();
+    private final Scheduler scheduler;
+    private final Retirements retirements;
     private final Tenancies tenancies;
     private final List<WatchedStore> members;
     private final List<WatchedStore> data;
@@ -53,15 +56,22 @@ public final class ClusterStore implements ObjectStore {
     private final ImportSources imports;
     private final Set<String> ingestHosts;
 
-    /** @param checkClaim is run for each upload store, before its first use */
+    private volatile boolean closed;
+
     ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim) {
+        this(config, stores, checkClaim, new SystemScheduler());
+    }
+
+    /** @param checkClaim is run for each data and upload store, before its first use */
+    ClusterStore(StoreConfig config, Function<URI, ObjectStore> stores, Consumer<URI> checkClaim, Scheduler scheduler) {
         this.config = config;
+        this.scheduler = scheduler;
         tenancies = new Tenancies(config, stores, checkClaim, scheduler);
         members = config.addresses().stream()
                 .map(address -> new WatchedStore(
                         tenancies.guarded(address),
                         scheduler,
-                        config.uploads().contains(address) ? () -> checkClaim.accept(address) : null))
+                        config.mayBeAway(address) ? () -> checkClaim.accept(address) : null))
                 .toList();
         data = members.subList(0, 1 + config.data().size());
         holdingTables = members.subList(0, data.size() + config.uploads().size());
@@ -73,25 +83,43 @@ public final class ClusterStore implements ObjectStore {
                 members,
                 List.of(data, uploads),
                 uploads.size() == 1 ? List.of(main, log, uploads.get(0)) : List.of(main, log),
-                this::holder);
+                this::named);
         imports = new ImportSources(config, stores);
         ingestHosts = Stream.concat(Stream.of(log), uploads.stream())
                 .flatMap(store -> remoteHostOf(store).stream())
                 .collect(Collectors.toSet());
+        retirements = new Retirements(config, stores, checkClaim, this::noteRetired, scheduler);
     }
 
-    /** Refuses an upload store that is the wrong one. One that is away keeps nobody from starting, since it can be passed over. */
-    void checkUploadStores() {
-        List<CompletableFuture<?>> checks = uploads.stream()
+    private void noteRetired(URI address) {
+        memberAt(address).retire();
+        tenancies.retire(address);
+    }
+
+    private WatchedStore memberAt(URI address) {
+        return members.get(config.addresses().indexOf(address));
+    }
+
+    /** A store that is away or was emptied does not, since it can be passed over. */
+    static boolean stopsAStart(TidemarkException error) {
+        return error.code() == ErrorCode.INVALID || S3Errors.deniesWhatIsThere(error);
+    }
+
+    /** Refuses a data or upload store that is another cluster's, or denies the credentials. */
+    void checkFurtherStores() {
+        if (health.hasFurtherStores()) {
+            retirements.tryToRead();
+        }
+        List<CompletableFuture<?>> checks = inUse(holdingTables).stream()
                 .<CompletableFuture<?>>map(store -> scheduler.start(store::check))
                 .toList();
-        scheduler.awaitDone(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
+        scheduler.awaitDone(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), WAIT_AT_A_START);
         for (CompletableFuture<?> check :
                 checks.stream().filter(CompletableFuture::isDone).toList()) {
             try {
                 scheduler.await(check);
             } catch (TidemarkException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.DENIED, e)) {
+                if (stopsAStart(e)) {
                     throw e;
                 }
             }
@@ -103,8 +131,43 @@ public final class ClusterStore implements ObjectStore {
         return health;
     }
 
-    public Tenancies tenancies() {
-        return tenancies;
+    /** For a node, before any other use. Throws {@code invalid} if a store is another main store's. */
+    public void acquire() {
+        if (health.hasFurtherStores()) {
+            retirements.renew();
+        }
+        tenancies.acquire(address -> memberAt(address).hasPassedCheck());
+    }
+
+    /** So that no request of a node waits for a renewal. */
+    public void keepRenewing() {
+        tenancies.keepRenewing();
+        if (health.hasFurtherStores()) {
+            watchRetirements();
+        }
+    }
+
+    private void watchRetirements() {
+        scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
+            if (!closed) {
+                watchRetirements();
+                // If it fails, a request reads for itself, and reports what it meets.
+                scheduler.start(retirements::renew);
+            }
+        });
+    }
+
+    /** Gives up a data or upload store that is lost, and returns once no node uses it. The endpoint may be left out. */
+    public void retire(URI store) {
+        List<URI> candidates =
+                config.addresses().stream().filter(config::mayBeAway).toList();
+        retirements.retire(candidates.stream()
+                .filter(address ->
+                        address.equals(store) || memberAt(address).uriOf("").equals(store.toString()))
+                .findFirst()
+                .orElseThrow(() ->
+                        ErrorCode.INVALID.error("Cannot retire " + store + ": the cluster's data and upload stores are "
+                                + candidates + ". A lost main or log store needs a backup.")));
     }
 
     /** The whole layout, also when the store was opened by its main address alone. */
@@ -124,13 +187,20 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public byte[] get(String location) {
-        return holder(location).get(location);
+        return Locations.isUri(location)
+                ? used(location).get(location)
+                : reading(location, () -> used(location).get(location));
+    }
+
+    @Override
+    public void ping(String location) {
+        used(location).ping(location);
     }
 
     @Override
     public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
         reading(slice.location(), () -> {
-            holder(slice.location()).read(slice, etag, target, targetOffset);
+            used(slice.location()).read(slice, etag, target, targetOffset);
             return true;
         });
     }
@@ -139,40 +209,40 @@ public final class ClusterStore implements ObjectStore {
     public void readInTurn(Excerpt excerpt, ObjIntConsumer<ByteBuffer> visitor) {
         String location = excerpt.extent().location();
         reading(location, () -> {
-            holder(location).readInTurn(excerpt, visitor);
+            used(location).readInTurn(excerpt, visitor);
             return true;
         });
     }
 
     @Override
     public void put(String location, byte[] bytes) {
-        holder(location).put(location, bytes);
+        used(location).put(location, bytes);
     }
 
     @Override
     public boolean putIfAbsent(String location, byte[] bytes) {
-        return holder(location).putIfAbsent(location, bytes);
+        return used(location).putIfAbsent(location, bytes);
     }
 
     @Override
     public Upload upload(String location) {
-        return holder(location).upload(location);
+        return used(location).upload(location);
     }
 
     @Override
     public boolean copyWithin(ObjectInfo original, String location) {
         return holder(original.location()).equals(holder(location))
-                && holder(location).copyWithin(original, location);
+                && used(location).copyWithin(original, location);
     }
 
     @Override
     public Optional<ObjectEnd> readEnd(String location, int bytes) {
-        return reading(location, () -> holder(location).readEnd(location, bytes));
+        return reading(location, () -> used(location).readEnd(location, bytes));
     }
 
     @Override
     public Optional<ObjectInfo> stat(String location) {
-        return reading(location, () -> holder(location).stat(location));
+        return reading(location, () -> used(location).stat(location));
     }
 
     @Override
@@ -184,7 +254,7 @@ public final class ClusterStore implements ObjectStore {
         if (!folder.isEmpty() && !folder.startsWith(TABLES)) {
             return listing.apply(holder(folder));
         }
-        return holdersBelow(folder).stream()
+        return allUsed(holdersBelow(folder)).stream()
                 .flatMap(store -> listing.apply(store).stream()
                         .filter(info -> store.equals(main) || !info.location().startsWith(LayoutDescriptor.FOLDER)))
                 .sorted(Comparator.comparing(ObjectInfo::location))
@@ -199,20 +269,20 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public Optional<String> arrivalOf(String location) {
-        return holder(location).arrivalOf(location);
+        return used(location).arrivalOf(location);
     }
 
     @Override
     public void delete(List<String> locations) {
         locations.stream()
                 .map(Locations::requireDeletable)
-                .collect(Collectors.groupingBy(this::holder, LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(this::used, LinkedHashMap::new, Collectors.toList()))
                 .forEach(ObjectStore::delete);
     }
 
     @Override
     public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
-        return (folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder)))
+        return (folder.startsWith(TABLES) ? allUsed(holdingTables) : List.of(holder(folder)))
                 .stream()
                         .flatMap(store -> store.eraseOldVersions(folder, deletedByMillis, spared).stream())
                         .toList();
@@ -222,7 +292,7 @@ public final class ClusterStore implements ObjectStore {
     public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
         Map<ObjectStore, List<String>> byStore = new LinkedHashMap<>();
         for (String folder : folders) {
-            for (ObjectStore store : folder.startsWith(TABLES) ? holdingTables : List.of(holder(folder))) {
+            for (ObjectStore store : folder.startsWith(TABLES) ? allUsed(holdingTables) : List.of(holder(folder))) {
                 byStore.computeIfAbsent(store, unused -> new ArrayList<>()).add(folder);
             }
         }
@@ -258,8 +328,11 @@ public final class ClusterStore implements ObjectStore {
 
     @Override
     public void close() {
+        closed = true;
         tenancies.end();
-        scheduler.close();
+        if (scheduler instanceof SystemScheduler threads) {
+            threads.close();
+        }
         members.forEach(ObjectStore::close);
         imports.close();
     }
@@ -278,17 +351,52 @@ public final class ClusterStore implements ObjectStore {
     }
 
     /** An owner can lock away one imported file, and the table's other work must then go on. */
-    private static <T> T reading(String location, Supplier<T> read) {
+    private <T> T reading(String location, Supplier<T> read) {
         try {
             return read.get();
-        } catch (StoreFault denied) {
-            throw denied.kind() == StoreFault.Kind.DENIED && Locations.isUri(location)
-                    ? new DamagedObjectException(location, "access to it is denied. " + denied.getMessage(), denied)
-                    : denied;
+        } catch (StoreFault fault) {
+            throw fault.kind() == StoreFault.Kind.DENIED && Locations.isUri(location)
+                    ? new DamagedObjectException(location, "access to it is denied. " + fault.getMessage(), fault)
+                    : fault.ofReading(location, uriOf(location));
         }
     }
 
+    /** The holder, for a request. */
+    private ObjectStore used(String location) {
+        ObjectStore named = named(location);
+        if (named.equals(main) || !location.startsWith(TABLES)) {
+            return named;
+        }
+        retirements.requireKnown();
+        WatchedStore holder = (WatchedStore) holder(location);
+        holder.failIfAway();
+        return holder;
+    }
+
+    private List<WatchedStore> allUsed(List<WatchedStore> group) {
+        if (health.hasFurtherStores()) {
+            retirements.requireKnown();
+        }
+        List<WatchedStore> used = inUse(group);
+        used.forEach(WatchedStore::failIfAway);
+        return used;
+    }
+
+    private List<WatchedStore> inUse(List<WatchedStore> group) {
+        List<WatchedStore> left =
+                group.stream().filter(store -> !store.isRetired()).toList();
+        return left.isEmpty() ? List.of(main) : left;
+    }
+
+    /** Part of the stored format: a retired store's names pass to the first that is left of its kind. */
     private ObjectStore holder(String location) {
+        ObjectStore named = named(location);
+        return named instanceof WatchedStore store && store.isRetired()
+                ? inUse(sharing(location)).get(0)
+                : named;
+    }
+
+    private ObjectStore named(String location) {
         if (location.startsWith(TABLES)) {
             List<WatchedStore> sharing = sharing(location);
             return sharing.get(sharing.size() == 1 ? 0 : dataStoreIndex(location, sharing.size()));

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.health.WatchedStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * since a disk may come back under another device number, and another process may start a cluster on the mount point.
  */
 final class FolderPresence {
-    static final String CLAIM = "layout/claim";
+    static final String CLAIM = WatchedStore.CLAIM;
 
     private final Path root;
     private final Path claimFile;

@@ -8,6 +8,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.health.WatchedStore;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Clients;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LayoutDescriptor {
     static final String FOLDER = "layout/";
-    static final String CLAIM = FOLDER + "claim";
+    static final String CLAIM = WatchedStore.CLAIM;
     private static final String DESCRIPTOR = FOLDER + "descriptor";
     private static final Envelope CLAIM_FORMAT = new Envelope("TMCL", 1);
     private static final Envelope DESCRIPTOR_FORMAT = new Envelope("TMLY", 1);
@@ -67,7 +69,7 @@ final class LayoutDescriptor {
 
     private LayoutDescriptor() {}
 
-    /** Returns the cluster's layout, and records the wanted one if there is none yet. Upload stores are left to {@link #checkClaim}. */
+    /** Returns the cluster's layout, and records the wanted one if there is none yet. Data and upload stores are left to {@link #checkClaim}. */
     static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
         ObjectStore main = stores.apply(wanted.main());
         if (!hasDescriptor(main)) {
@@ -87,7 +89,7 @@ final class LayoutDescriptor {
             main.put(DESCRIPTOR, encode(wanted));
             return decode(wanted.main(), main);
         }
-        checkClaims(recorded, stores, false, address -> !recorded.uploads().contains(address));
+        checkClaims(recorded, stores, false, address -> !recorded.mayBeAway(address));
         return recorded;
     }
 
@@ -118,7 +120,9 @@ final class LayoutDescriptor {
 
     static void checkLayout(StoreConfig config, Function<URI, ObjectStore> stores) {
         requireDistinct(config);
-        checkClaims(config, stores, false, address -> true);
+        checkClaims(config, stores, false, address -> !config.mayBeAway(address));
+        Set<URI> retired = Retirements.in(config, stores);
+        checkClaims(config, stores, false, address -> config.mayBeAway(address) && !retired.contains(address));
     }
 
     private static void requireDistinct(StoreConfig config) {

@@ -8,6 +8,7 @@ import io.tidemark.store.OwnerRecords.Owner;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -43,11 +44,13 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
             throw refuse(last, "Give only the main store's address, or copies of those stores. " + noCopy.getMessage());
         }
         Tenancies tenancies = new Tenancies(wanted, stores, address -> {}, scheduler);
+        Set<URI> retired = Retirements.in(wanted, stores);
+        retired.forEach(tenancies::retire);
         tenancies.requireNoOtherOwnerInSight();
         for (int i = 1; i < last.addresses().size(); i++) {
             URI from = last.addresses().get(i);
             URI to = wanted.addresses().get(i);
-            if (!from.equals(to)) {
+            if (!from.equals(to) && !retired.contains(to)) {
                 requireMovable(last, from, to);
             }
         }

@@ -80,6 +80,10 @@ public record StoreConfig(
                 : addresses.stream().map(StoreConfig::address).toList();
     }
 
+    boolean mayBeAway(URI address) {
+        return data.contains(address) || uploads.contains(address);
+    }
+
     /** The main store first, then the further data stores, the upload stores and the log store. */
     List<URI> addresses() {
         return Stream.of(Stream.of(main), data.stream(), uploads.stream(), Stream.ofNullable(log))

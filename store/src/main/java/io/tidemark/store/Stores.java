@@ -28,11 +28,9 @@ public final class Stores {
         Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try {
-            StoreConfig layout = LayoutDescriptor.establish(config, stores, scheduler);
-            ClusterStore cluster =
-                    new ClusterStore(layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address));
+            ClusterStore cluster = joined(establish(config, stores, scheduler), stores, new SystemScheduler());
             try {
-                cluster.checkUploadStores();
+                cluster.checkFurtherStores();
             } catch (RuntimeException e) {
                 cluster.close();
                 throw e;
@@ -42,6 +40,26 @@ public final class Stores {
             opened.values().forEach(ObjectStore::close);
             throw e;
         }
+    }
+
+    /** Looks at no data or upload store before its first use, so that whatever is at a lost one's address cannot stop it. */
+    public static ClusterStore openToRetire(URI main) {
+        Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
+        Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            return joined(establish(StoreConfig.of(main).existing(), stores, scheduler), stores, new SystemScheduler());
+        }
+    }
+
+    /** Returns the recorded layout, which is the wanted one if there was none. */
+    public static StoreConfig establish(StoreConfig wanted, Function<URI, ObjectStore> stores, Scheduler scheduler) {
+        return LayoutDescriptor.establish(wanted, stores, scheduler);
+    }
+
+    /** Makes no request. Closing it closes the stores and the scheduler. */
+    public static ClusterStore joined(StoreConfig layout, Function<URI, ObjectStore> stores, Scheduler scheduler) {
+        return new ClusterStore(
+                layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address), scheduler);
     }
 
     /** One folder or bucket as it is, with no layout: for putting files where a cluster will import them. */

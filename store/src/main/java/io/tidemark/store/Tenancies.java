@@ -2,7 +2,6 @@ package io.tidemark.store;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's {@link Tenancy} of each further store. Once it has lost one, it is no longer the cluster's, and uses no store. */
-public final class Tenancies {
+final class Tenancies {
     private static final Logger LOG = LoggerFactory.getLogger(Tenancies.class);
-    private static final Duration UPLOAD_STORE_WAIT = Duration.ofSeconds(3);
+    private static final Duration WAIT_FOR_A_DOUBTFUL_STORE = Duration.ofSeconds(3);
     private static final Set<RequestKind> CHANGES =
             Set.of(RequestKind.PUT, RequestKind.PUT_IF_ABSENT, RequestKind.UPLOAD, RequestKind.DELETE);
 
@@ -32,6 +32,7 @@ public final class Tenancies {
     private final Function<URI, ObjectStore> stores;
     private final Scheduler scheduler;
     private final Map<URI, Tenancy> byAddress = new LinkedHashMap<>();
+    private final Set<URI> retired = ConcurrentHashMap.newKeySet();
     private volatile boolean enforced;
     private volatile boolean ended;
 
@@ -53,9 +54,10 @@ public final class Tenancies {
 
     /**
      * For nodes, which delete. A writer only adds new objects, in the stores that a running server has named. Throws
-     * {@code invalid} if a store is another main store's. An upload store that is away is left until its first use.
+     * {@code invalid} if a store is another main store's.
+     * @param seen whether a store has just answered. One that is away is left until its first use.
      */
-    public void acquire() {
+    void acquire(Predicate<URI> seen) {
         enforced = true;
         if (byAddress.isEmpty()) {
             return;
@@ -64,15 +66,16 @@ public final class Tenancies {
         homes.requireLayout(config);
         Map<URI, CompletableFuture<?>> attempts = startAttempts();
         scheduler.awaitDone(
-                CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)), UPLOAD_STORE_WAIT);
+                CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)),
+                WAIT_FOR_A_DOUBTFUL_STORE);
         attempts.forEach((address, attempt) -> {
-            boolean needed = !config.uploads().contains(address);
+            boolean needed = seen.test(address);
             try {
                 if (needed || attempt.isDone()) {
                     scheduler.await(attempt);
                 }
             } catch (TidemarkException e) {
-                if (needed || e.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.DENIED, e)) {
+                if (needed || ClusterStore.stopsAStart(e)) {
                     throw e;
                 }
             }
@@ -89,18 +92,29 @@ public final class Tenancies {
 
     /** Changes no record, so that a node which one store refuses has not taken another. */
     void requireNoOtherOwnerInSight() {
-        byAddress.values().forEach(Tenancy::requireNoOtherOwnerInSight);
+        inUse().values().forEach(Tenancy::requireNoOtherOwnerInSight);
     }
 
     private Map<URI, CompletableFuture<?>> startAttempts() {
         Map<URI, CompletableFuture<?>> attempts = new LinkedHashMap<>();
-        byAddress.forEach((address, tenancy) -> attempts.put(address, scheduler.start(tenancy::require)));
+        inUse().forEach((address, tenancy) -> attempts.put(address, scheduler.start(tenancy::require)));
         return attempts;
     }
 
     /** So that no commit waits for a renewal, and bids are turned down while a cluster is idle or has older servers. */
-    public void keepRenewing() {
-        byAddress.values().forEach(this::renewSoon);
+    void keepRenewing() {
+        byAddress.forEach(this::renewSoon);
+    }
+
+    /** Whatever is at that address from now on is none of the cluster's business. */
+    void retire(URI address) {
+        retired.add(address);
+    }
+
+    private Map<URI, Tenancy> inUse() {
+        Map<URI, Tenancy> left = new LinkedHashMap<>(byAddress);
+        left.keySet().removeAll(retired);
+        return left;
     }
 
     void end() {
@@ -115,9 +129,9 @@ public final class Tenancies {
         return store instanceof Guarded guarded ? guarded.plain() : store;
     }
 
-    private void renewSoon(Tenancy tenancy) {
+    private void renewSoon(URI address, Tenancy tenancy) {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
-            if (ended) {
+            if (ended || retired.contains(address)) {
                 return;
             }
             try {
@@ -126,7 +140,7 @@ public final class Tenancies {
                 // The next change tries for itself, and reports what it meets.
                 LOG.debug("Cannot check who owns a store: {}", e.getMessage());
             }
-            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(tenancy));
+            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(address, tenancy));
         });
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -19,8 +20,20 @@ public final class Twins {
         return location + SUFFIX;
     }
 
+    public static boolean isOne(String location) {
+        return location.endsWith(SUFFIX);
+    }
+
     public static Slice of(Slice slice) {
         return new Slice(of(slice.location()), slice.offset(), slice.length());
+    }
+
+    /** They can be read again from their file, but every read of the table needs them, so one store of several must not take them along. */
+    public static List<String> ofKeysOfRows(ObjectStore store, String location) {
+        return store.health().hasChoiceFor(location)
+                        && store.health().furtherStoreOf(location).isPresent()
+                ? List.of(location, of(location))
+                : List.of(location);
     }
 
     public static void put(ObjectStore store, String location, byte[] bytes) {

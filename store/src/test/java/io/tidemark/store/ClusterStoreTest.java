@@ -178,13 +178,15 @@ class ClusterStoreTest extends StoreContract {
         try (ClusterStore store = new ClusterStore(layout, Stores::openPlain, address -> {
             throw claim.get();
         })) {
-            store.checkUploadStores();
+            store.checkFurtherStores();
             store.put("tables/t/work/a", new byte[1]);
             assertThat(store.list("tables/t/work/", 9)).hasSize(1);
 
             claim.set(new DamagedObjectException("layout/claim", "it was emptied"));
             assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.get("tables/t/uploads/a"));
-            assertFails(ErrorCode.DAMAGED, "emptied", store::checkUploadStores);
+            store.checkFurtherStores();
+            claim.set(ErrorCode.INVALID.error("It is another cluster's"));
+            assertFails(ErrorCode.INVALID, "another", store::checkFurtherStores);
         }
     }
 }

@@ -319,7 +319,7 @@ class TenancyTest {
         FolderMark.allowCluster(wanted.main());
         try (ClusterStore opened = Stores.open(wanted, clock)) {
             Tenancies tenancies = new Tenancies(opened.config(), Stores::openPlain, address -> {}, clock);
-            tenancies.acquire();
+            tenancies.acquire(address -> true);
             return tenancies;
         }
     }

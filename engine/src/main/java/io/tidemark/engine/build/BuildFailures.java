@@ -14,6 +14,7 @@ import io.tidemark.engine.task.Lane;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
+import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.state.Backfill;
@@ -65,6 +66,9 @@ final class BuildFailures {
             onDamage(damage);
             return;
         }
+        StoreFault.unreadIn(setback)
+                .filter(location -> term.node().store().health().standingOf(location) == Standing.AWAY)
+                .ifPresent(location -> sortPiecesAgain(term.confirmedState(), location, setback));
         boolean lasting = switch (setback.code()) {
             case INVALID, TOO_LARGE, UNAUTHORIZED ->
                 stuckFor(mayBeADenial(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
@@ -107,9 +111,13 @@ final class BuildFailures {
                 .map(DataFile::source)
                 .findFirst()
                 .ifPresent(file -> confirm(file, damage));
+        sortPiecesAgain(state, damage.location(), damage);
+    }
+
+    private void sortPiecesAgain(TableState state, String location, TidemarkException damage) {
         for (Segment segment : state.index(index.id()).backfill().segments().values()) {
             segment.pieces().values().stream()
-                    .filter(piece -> IndexTasks.holds(piece.run(), damage.location()))
+                    .filter(piece -> IndexTasks.holds(piece.run(), location))
                     .findFirst()
                     .ifPresent(piece -> sortAgain(segment, piece, damage));
         }
@@ -119,7 +127,7 @@ final class BuildFailures {
      * The merged ranges stay too, unless the piece has lost a file and so would number its rows differently, or has to be
      * sorted in steps.
      */
-    private void sortAgain(Segment segment, Segment.Piece piece, DamagedObjectException damage) {
+    private void sortAgain(Segment segment, Segment.Piece piece, TidemarkException damage) {
         LOG.warn("Sorting a piece again. {}", damage.getMessage());
         try (Job job = Job.backfilling(term, index.id())) {
             TableState state = term.confirmedState();

@@ -38,7 +38,7 @@ public final class DebtPayer {
         this.large = large;
         this.term = term;
         this.index = index;
-        this.unreadable = new Quarantine(term.scheduler());
+        this.unreadable = new Quarantine(term.node());
     }
 
     public void payInBackground() {

@@ -8,6 +8,7 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
@@ -45,6 +46,7 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
+        new AbsentStores(term, follower::retake).start();
         ReadPins readPins = new ReadPins(term);
         readPins.start();
 

@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
+import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
@@ -32,6 +33,7 @@ public record Repair(
     @Override
     public long run(Leadership leader) {
         leader.term().confirmedState();
+        AbsentStores.requireNoneAway(leader.term());
         FileRepair repair = new FileRepair(leader.term());
         RewrittenFiles vouched = RewrittenFiles.named(leader.term(), rewritten == null ? List.of() : rewritten);
         try {

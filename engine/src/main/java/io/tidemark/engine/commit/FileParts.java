@@ -23,6 +23,7 @@ import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import io.tidemark.store.WholeObjects;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,10 @@ final class FileParts {
         String location = new Output(new TablePaths(table.id()).upload(upload, ""))
                 .names(node, "keys")
                 .get();
-        node.store().put(location, bytes);
+        node.scheduler().map(Twins.ofKeysOfRows(node.store(), location), 2, copy -> {
+            node.store().put(copy, bytes);
+            return copy;
+        });
         WholeObjects.flaw(node.store(), location, bytes.length).ifPresent(flaw -> {
             throw ErrorCode.UNAVAILABLE.error("The store acknowledged a commit's keys, and " + flaw);
         });

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,7 @@ public final class Follower {
     private boolean retyped;
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
+    private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
     private volatile boolean firstDeletesWanted;
     private volatile boolean newBeginningWanted;
     private long takenInNanos;
@@ -282,6 +284,12 @@ public final class Follower {
         catchUp(patience);
     }
 
+    /** Takes in afresh the files whose dead rows are no longer known. All earlier snapshots expire. */
+    public void retake(Set<Long> fileIds) {
+        withLostDeletes.set(fileIds);
+        term.scheduler().await(runs.next());
+    }
+
     /** A verification has found that this instant differs from the source. */
     public void doubt(long instant) {
         checks.doubt(instant);
@@ -454,6 +462,10 @@ public final class Follower {
                 return;
             }
             mirror.applyFirstDeletes(head);
+        }
+        if (withLostDeletes.get() instanceof Set<Long> ids) {
+            mirror.retake(head, ids);
+            withLostDeletes.compareAndSet(ids, null);
         }
         mirror.reach(head);
         if (!following().spelled() && isAtLevel4(term.state())) {

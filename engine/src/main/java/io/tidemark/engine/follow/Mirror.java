@@ -176,6 +176,12 @@ final class Mirror {
         reconcile(head, Lineage.current(head));
     }
 
+    /** It goes straight to the current snapshot, since those before it would need the files' dead rows. */
+    void retake(SourceHead head, Set<Long> fileIds) {
+        reconcile(head, Lineage.current(head), entriesOf(head.current(), layoutOf(head)), fileIds);
+        expireEarlierSnapshots();
+    }
+
     /** For a table that has reached the current snapshot. */
     void retakeChangedFiles(SourceHead head) {
         StaleFiles stale = new StaleFiles(term.node(), term.state());

@@ -14,6 +14,7 @@ import io.tidemark.format.run.RangeMerge;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.RunPatch;
 import io.tidemark.format.run.Shard;
+import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.ShardsDamaged;
@@ -116,8 +117,8 @@ final class RunRepair {
                         run.shards(),
                         PARALLEL_LOOKS,
                         shard -> Optional.of(shard.slice().location())
-                                .filter(location ->
-                                        term.node().store().stat(location).isEmpty()))
+                                .filter(location -> term.node().store().health().standingOf(location) == Standing.AWAY
+                                        || term.node().store().stat(location).isEmpty()))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();

@@ -65,7 +65,7 @@ public final class NamedObjects {
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
-        Stream<String> deletes = twinned(state).flatMap(location -> Stream.of(location, Twins.of(location)));
+        Stream<String> deletes = Stream.concat(keys.map(Slice::location), twinned(state)).flatMap(location -> Stream.of(location, Twins.of(location)));
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
         Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
@@ -78,7 +78,7 @@ public final class NamedObjects {
                                 .with(FileTrait.WITH_STORED_SUMS)
                                 .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
                 Stream.concat(
-                        Stream.concat(keys.map(Slice::location), deletes),
+                        deletes,
                         Stream.concat(entries.map(Slice::location), receipts)));
     }
 

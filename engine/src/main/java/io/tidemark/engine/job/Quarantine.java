@@ -2,6 +2,9 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.store.health.Standing;
+import io.tidemark.store.health.StoreHealth;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,10 +14,12 @@ public final class Quarantine {
     private static final Duration TIME = Duration.ofMinutes(1);
 
     private final Scheduler scheduler;
+    private final StoreHealth stores;
     private final Map<String, Long> sinceNanos = new ConcurrentHashMap<>();
 
-    public Quarantine(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    public Quarantine(NodeContext node) {
+        this.scheduler = node.scheduler();
+        this.stores = node.store().health();
     }
 
     /** Runs one attempt of the job, and sets aside the object that it fails on. */
@@ -29,6 +34,6 @@ public final class Quarantine {
     }
 
     public boolean has(String location) {
-        return sinceNanos.containsKey(location);
+        return sinceNanos.containsKey(location) || stores.standingOf(location) == Standing.AWAY;
     }
 }

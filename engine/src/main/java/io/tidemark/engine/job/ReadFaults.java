@@ -8,6 +8,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +93,9 @@ public final class ReadFaults {
 
     /** The damage behind a failed read, if any. One object is looked into at a time, so an outage costs few requests. */
     public Optional<DamagedObjectException> behind(TidemarkException failure, TableState state) {
+        if (StoreFault.is(StoreFault.Kind.AWAY, failure)) {
+            return Optional.empty();
+        }
         clearedAtNanos.values().removeIf(this::isOld);
         String location = StoreFault.unreadIn(failure)
                 .filter(unread -> NamedObjects.has(state, unread))
@@ -180,7 +184,8 @@ public final class ReadFaults {
 
     /** A store throttles by prefix, so that it serves other objects proves nothing then. */
     private void requireUnthrottled(Fault fault, String location) {
-        if (StoreFault.is(StoreFault.Kind.THROTTLED, fault.error())) {
+        if (StoreFault.is(StoreFault.Kind.THROTTLED, fault.error())
+                || StoreFault.is(StoreFault.Kind.AWAY, fault.error())) {
             throw fault.error();
         }
         try {
@@ -231,7 +236,9 @@ public final class ReadFaults {
     private List<String> witnesses(TableState state, String location, Set<String> suspects) {
         String home = storeOf(location);
         List<String> others = NamedObjects.of(state)
-                .filter(other -> !suspects.contains(other) && storeOf(other).equals(home))
+                .filter(other -> !suspects.contains(other)
+                        && !Twins.isOne(other)
+                        && storeOf(other).equals(home))
                 .distinct()
                 .limit(POSSIBLE_WITNESSES)
                 .collect(Collectors.toCollection(ArrayList::new));

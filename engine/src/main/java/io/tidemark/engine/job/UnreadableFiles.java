@@ -6,8 +6,10 @@ import io.tidemark.core.NoRoomException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
+import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -85,11 +87,15 @@ public final class UnreadableFiles {
     }
 
     public boolean has(DataFile file) {
-        return has(file, false);
+        return has(file, false) || isAway(file);
     }
 
     public boolean cannotRewrite(DataFile file) {
-        return has(file, true);
+        return has(file, true) || isAway(file);
+    }
+
+    private boolean isAway(DataFile file) {
+        return term.node().store().health().standingOf(file.source().location()) == Standing.AWAY;
     }
 
     private boolean has(DataFile file, boolean wholeRows) {
@@ -105,6 +111,17 @@ public final class UnreadableFiles {
 
     /** For a request that has done all else. */
     public void requireNone() {
+        if (term.node().store().health().standings().contains(Standing.AWAY)) {
+            term.state()
+                    .retainedFiles(FileQuery.without(FileTrait.OUTSIDE_STORE))
+                    .filter(this::isAway)
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw ErrorCode.REFUSED.error("Cannot read "
+                                + term.node().store().uriOf(file.source().location())
+                                + ": its store is away. All else is done. Repeat the request once it is back.");
+                    });
+        }
         List<Failure> failures = byId.keySet().stream()
                 .filter(term.state()::retains)
                 .flatMap(id -> Stream.ofNullable(term.state().file(id)))

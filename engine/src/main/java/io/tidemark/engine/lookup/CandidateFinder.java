@@ -1,5 +1,8 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyRange;
@@ -17,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -92,7 +96,30 @@ final class CandidateFinder {
         List<StoredRun> runs = steps.later();
         List<DataFile> debt = debtLater.getOrDefault(true, List.of());
         if (!(runs.isEmpty() && debt.isEmpty()) && !hasLiveRow.getAsBoolean()) {
-            search(runs, debt, window);
+            search(runs, List.of(), window);
+            Optional<TidemarkException> unread = view.fanout().map(debt, file -> tryToScan(file, window)).stream()
+                    .flatMap(Optional::stream)
+                    .findFirst();
+            if (unread.isPresent() && !hasLiveRow.getAsBoolean()) {
+                throw unread.get();
+            }
+        }
+    }
+
+    /** A file whose store is away or lost must not fail the lookups of other files' rows. */
+    private Optional<TidemarkException> tryToScan(DataFile file, AddressWindow window) {
+        try {
+            scan(file, window);
+            return Optional.empty();
+        } catch (StoreFault | MissingObjectException e) {
+            if (view.readers()
+                    .store()
+                    .health()
+                    .furtherStoreOf(file.source().location())
+                    .isEmpty()) {
+                throw e;
+            }
+            return Optional.of(e);
         }
     }
 

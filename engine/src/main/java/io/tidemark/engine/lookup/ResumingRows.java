@@ -44,7 +44,10 @@ final class ResumingRows extends Lookahead<Row> {
     interface Query {
         Iterator<Row> rowsAfter(TableState state, PageToken place, ReadRoom room);
 
-        /** From now on it reads only what its state names. Returns whether its last rows came otherwise. */
+        /** Whether the next attempt can do without what this one has failed on. */
+default boolean avoidsFromNowOn(TidemarkException failure) { return false; }
+
+/** From now on it reads only what its state names. Returns whether its last rows came otherwise. */
         default boolean givesUpShortcuts() {
             return false;
         }
@@ -197,7 +200,8 @@ final class ResumingRows extends Lookahead<Row> {
                 startAgain(room.frugal());
             } catch (TidemarkException e) {
                 recovery.noteFailure(e);
-                throw e;
+if (!query.avoidsFromNowOn(e)) { throw e; }
+startAgain(room.frugal());
             }
         }
     }

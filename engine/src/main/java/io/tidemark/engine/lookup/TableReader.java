@@ -308,7 +308,8 @@ public final class TableReader {
     private Answer answer(TableState state, Question question, ReadOptions options, KeptFetches fetches) {
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = new ResumingRows.Query() {
-            private boolean mayStandIn = true;
+            private final Detour detour = new Detour(readers.store().health());
+private boolean mayStandIn = true;
             private boolean stoodIn;
 
             @Override
@@ -320,8 +321,10 @@ public final class TableReader {
                 Index real = ready(view.state().index(question.index().id()));
                 Index searched = mayStandIn ? standIns.searched(view.state(), real) : real;
                 stoodIn = searched != real;
-                return rows(question, view, searched, after, options.limit(), fetches, room, trace);
-            }
+                return rows(question, view, detour.around(view.state(), searched), detour, after, options.limit(), fetches, room, trace); }
+
+@Override
+public boolean avoidsFromNowOn(TidemarkException failure) { return detour.avoidsFromNowOn(failure); }
 
             @Override
             public boolean givesUpShortcuts() {
@@ -418,8 +421,7 @@ public final class TableReader {
     private Iterator<Row> rows(
             Question question,
             TableView view,
-            Index searched,
-            PageToken place,
+            Index searched, Detour detour, PageToken place,
             long limit,
             KeptFetches fetches,
             ReadRoom room,
@@ -462,7 +464,7 @@ public final class TableReader {
             TableView settled = views.at(views.settled(view.state(), view.instant(), false), view.instant());
             return Lookup.rows(
                     settled,
-                    finder(settled, question, trace),
+                    finder(settled, question, detour, trace),
                     fetcher(settled, question, fetches, room, trace),
                     trace,
                     after,
@@ -547,9 +549,9 @@ public final class TableReader {
         return new ReadAhead(readers.scheduler(), 0, lookup);
     }
 
-    private static CandidateFinder finder(TableView view, Question question, ReadTrace trace) {
+    private static CandidateFinder finder(TableView view, Question question, Detour detour, ReadTrace trace) {
         return new CandidateFinder(
-                view, ready(view.state().index(question.index().id())), question.ranges(), question.files(), trace);
+                view, detour.around(view.state(), ready(view.state().index(question.index().id()))), question.ranges(), question.files(), trace);
     }
 
     private TableView wholeFiles(TableState state, long instant) {

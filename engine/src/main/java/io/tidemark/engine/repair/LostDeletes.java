@@ -22,9 +22,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Replaces lost vectors and shards of the delete log with what the table's rows prove. The instants of those deletes are
@@ -43,9 +45,39 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         replace(true);
     }
 
+    /** For a followed table that has taken in afresh all the files that they were about. */
+    void dropShards() {
+        term.awaitCondition(this::noRoundRuns);
+        try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
+            dropShards(job);
+        }
+    }
+
+    /** The ids of the files of the latest instant whose dead rows are not known. */
+    Set<Long> harmedFiles(TableState state) {
+        List<DeleteLogShard> lostShards = lostShards(state);
+        return state.filesAt(state.instant())
+                .filter(file -> lostVector(file) || isInAny(lostShards, file))
+                .map(DataFile::id)
+                .collect(Collectors.toSet());
+    }
+
+    private List<DeleteLogShard> lostShards(TableState state) {
+        return state.tail().log().shards().stream().filter(this::isLost).toList();
+    }
+
+    private static boolean isInAny(List<DeleteLogShard> shards, DataFile file) {
+        return shards.stream()
+                .anyMatch(shard ->
+                        Address.fileId(shard.first()) <= file.id() && file.id() <= Address.fileId(shard.last()));
+    }
+
+    private boolean noRoundRuns() {
+        return term.state().pins().values().stream().noneMatch(pin -> pin.kind() == Pin.Kind.SETTLE);
+    }
+
     private void replace(boolean atAnyCost) {
-        term.awaitCondition(
-                () -> term.state().pins().values().stream().noneMatch(pin -> pin.kind() == Pin.Kind.SETTLE));
+        term.awaitCondition(this::noRoundRuns);
         try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
             TableState state = job.snapshot();
             Map<Long, VectorRef> vectors = new TreeMap<>();
@@ -74,11 +106,8 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
 
     private List<FindSuperseded.Done> search(Job job, boolean withLog) {
         TableState state = job.snapshot();
-        List<DeleteLogShard> lostShards =
-                state.tail().log().shards().stream().filter(this::isLost).toList();
-        Predicate<DataFile> lostLog = file -> lostShards.stream()
-                .anyMatch(shard ->
-                        Address.fileId(shard.first()) <= file.id() && file.id() <= Address.fileId(shard.last()));
+        List<DeleteLogShard> lostShards = lostShards(state);
+        Predicate<DataFile> lostLog = file -> isInAny(lostShards, file);
         Function<DataFile, DatedFile> dated = file -> DatedFile.of(state, file, lostVector(file), lostLog.test(file));
         List<DataFile> live = state.filesAt(state.instant()).toList();
         List<DatedFile> writes = live.stream()

@@ -70,7 +70,7 @@ public final class TwinRepair {
         return NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private void mend(TableState state, Set<String> chosen) {
+    void mend(TableState state, Set<String> chosen) {
         Map<String, ReadLiveness> objects = new LivenessObjects(state).reads(FileQuery.withVectorIn(chosen));
         objects.keySet().retainAll(chosen);
         term.scheduler().map(List.copyOf(objects.entrySet()), PARALLEL_OBJECTS, object -> {

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 
 /** Where a task writes: under its job's pin, or under the name of a commit's upload. */
 public record Output(String prefix) {
-    /** Vectors and shards of the delete log. */
-    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths");
+    /** Vectors, shards of the delete log and key sets. */
+    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys");
 
     public Supplier<String> names(NodeContext node, String extension) {
         return () -> node.store()

@@ -107,7 +107,7 @@ public final class PartWriter {
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {
-            placement.putSidecar(token, sidecar);
+            placement.putSidecar(table, token, sidecar);
             return token;
         }
         return placement.put(table, token, file.movable().get(), sidecar);

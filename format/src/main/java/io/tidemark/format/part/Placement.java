@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Chooses the name of a part, and so its stores. A part that is still in memory moves on if one of them limps. */
 record Placement(ObjectStore store, Scheduler scheduler, PartKind kind) {
@@ -20,39 +21,42 @@ record Placement(ObjectStore store, Scheduler scheduler, PartKind kind) {
         return store.health()
                 .choose(
                         () -> new UploadName(table.instant(), scheduler.uniqueName()),
-                        name -> List.of(
-                                kind == PartKind.DELETES
-                                        ? Twins.of(paths.upload(name, "part"))
-                                        : paths.upload(name, "parquet"),
-                                paths.upload(name, "part")));
+                        name -> Stream.concat(
+                                        copiesOf(paths.upload(name, "part"), table).stream(),
+                                        kind == PartKind.DELETES
+                                                ? Stream.empty()
+                                                : Stream.of(paths.upload(name, "parquet")))
+                                .toList());
     }
 
     /** Returns the token whose objects are all stored. Those of an abandoned attempt are garbage, as any uncommitted part is. */
     PartToken put(TableSpec table, PartToken first, byte[] data, byte[] sidecar) {
         PartToken token = first;
-        for (int attempt = 1; !tryPut(token, data, sidecar, attempt == ATTEMPTS); attempt++) {
+        for (int attempt = 1; !tryPut(table, token, data, sidecar, attempt == ATTEMPTS); attempt++) {
             token = new PartToken(table.id(), choose(table), first.dataSize(), first.sidecarSize());
         }
         return token;
     }
 
     /** For a part whose data file, if any, is stored apart. */
-    void putSidecar(PartToken token, byte[] sidecar) {
-        scheduler.map(sidecarsOf(token), 2, location -> {
+    void putSidecar(TableSpec table, PartToken token, byte[] sidecar) {
+        scheduler.map(copiesOf(token.sidecarLocation(), table), 2, location -> {
             store.put(location, sidecar);
             return location;
         });
     }
 
-    /** The keys of rows can be read again from their file, but those of deletes cannot. */
-    private List<String> sidecarsOf(PartToken token) {
-        String location = token.sidecarLocation();
-        return kind == PartKind.DELETES ? List.of(location, Twins.of(location)) : List.of(location);
+    private List<String> copiesOf(String sidecar, TableSpec table) {
+        if (kind == PartKind.DELETES) {
+            return List.of(sidecar, Twins.of(sidecar));
+        }
+        return table.schema().keyed() ? Twins.ofKeysOfRows(store, sidecar) : List.of(sidecar);
     }
 
-    private boolean tryPut(PartToken token, byte[] data, byte[] sidecar, boolean last) {
+    private boolean tryPut(TableSpec table, PartToken token, byte[] data, byte[] sidecar, boolean last) {
         Map<String, CompletableFuture<?>> puts = new LinkedHashMap<>();
-        sidecarsOf(token).forEach(location -> puts.put(location, scheduler.start(() -> store.put(location, sidecar))));
+        copiesOf(token.sidecarLocation(), table)
+                .forEach(location -> puts.put(location, scheduler.start(() -> store.put(location, sidecar))));
         if (token.dataSize() > 0) {
             puts.put(token.dataLocation(), scheduler.start(() -> store.put(token.dataLocation(), data)));
         }

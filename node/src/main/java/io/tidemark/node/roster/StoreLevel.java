@@ -8,7 +8,7 @@ import io.tidemark.store.ObjectStore;
  * The highest feature level that a store's nodes have agreed on, as {@code catalog/@level/N}. A server that starts need not
  * listen for older nodes before it uses that level.
  */
-final class StoreLevel {
+public final class StoreLevel {
     private static final String CATALOG = "catalog/";
     private static final String FOLDER = CATALOG + "@level/";
     private static final byte[] EMPTY = new Envelope("TMFL", 1).seal(new byte[0]);
@@ -16,7 +16,7 @@ final class StoreLevel {
     private final ObjectStore store;
     private volatile int known = FeatureLevel.LEAST;
 
-    StoreLevel(ObjectStore store) {
+    public StoreLevel(ObjectStore store) {
         this.store = store;
     }
 
@@ -27,7 +27,7 @@ final class StoreLevel {
         }
     }
 
-    int read() {
+    public int read() {
         known = store.list(FOLDER, Integer.MAX_VALUE).stream()
                 .mapToInt(entry -> Integer.parseInt(entry.location().substring(FOLDER.length())))
                 .reduce(known, Math::max);

@@ -87,7 +87,7 @@ final class Auditor implements TableSource {
             case SnapshotsFollowed followed ->
                 after.snapshots().descendingKeySet().stream()
                         .limit(Math.max(1, followed.steps().size()))
-                        .forEach(this::audit);
+                        .forEach(instant -> audit(Math.max(instant, after.horizon())));
             case Compacted _, VectorsGrown _, DeletesLogged _, DeletesMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered
             when unverified.contains(covered.index()) -> verify(after.index(covered.index()), anyInstant());

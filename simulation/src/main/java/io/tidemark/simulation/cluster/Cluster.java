@@ -28,10 +28,12 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The real servers and workers on a simulated network and store, with a main table and any others, each watched by an oracle. */
 public final class Cluster {
@@ -50,6 +52,7 @@ public final class Cluster {
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
     private double shareWithNoCache = 0.3;
+    private @Nullable FurtherStores stores;
 
     public Cluster(World world, Schema schema, Retention retention, Settings settings) {
         this.world = world;
@@ -76,6 +79,16 @@ public final class Cluster {
     public void makeNodesQuick() {
         shareWithNoCache = 0;
         network.setMeanLatency(Duration.ofMillis(1));
+    }
+
+    /** Before the run. */
+    public FurtherStores addStores(int dataStores, int uploadStores) {
+        stores = new FurtherStores(world, objects, dataStores, uploadStores);
+        return stores;
+    }
+
+    public Optional<FurtherStores> furtherStores() {
+        return Optional.ofNullable(stores);
     }
 
     public Machine addServer() {
@@ -155,11 +168,12 @@ public final class Cluster {
     }
 
     ObjectStore storeOf(SimulatedProcess process) {
-        return new RemoteStore(world, faults, network, objects, oracles, process);
+        ObjectStore remote = new RemoteStore(world, faults, network, objects, oracles, process);
+        return stores == null ? remote : stores.seenBy(process, remote);
     }
 
-    ObjectStore storeOf(SimulatedProcess process, Oddity oddity) {
-        return oddity.viewOf(source.afterCleanup(storeOf(process)));
+    ObjectStore asANodeSees(ObjectStore store, Oddity oddity) {
+        return oddity.viewOf(source.afterCleanup(store));
     }
 
     NodeContext contextOf(SimulatedProcess process, Oddity oddity, ObjectStore store, Proofs proofs) {

@@ -12,6 +12,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -114,7 +115,8 @@ public final class Machine {
     }
 
     private void boot() {
-        ObjectStore store = cluster.storeOf(process, oddity);
+        ObjectStore plain = cluster.storeOf(process);
+        ObjectStore store = cluster.asANodeSees(plain, oddity);
         Proofs proofs = new Proofs(store, process);
         doorkeeper = new Doorkeeper(proofs, process);
         NodeContext node = cluster.contextOf(process, oddity, store, proofs);
@@ -142,6 +144,12 @@ public final class Machine {
             shutdown = worker::close;
         }
         process.launch(() -> {
+            if (plain instanceof ClusterStore several) {
+                while (!Client.succeeds(several::acquire)) {
+                    node.scheduler().sleep(START_RETRY);
+                }
+                several.keepRenewing();
+            }
             while (!Client.succeeds(start)) {
                 node.scheduler().sleep(START_RETRY);
             }

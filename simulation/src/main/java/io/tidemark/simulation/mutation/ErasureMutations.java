@@ -25,7 +25,7 @@ final class ErasureMutations {
                     "twin-of-keys",
                     "So are the keys of deletes",
                     "Upload them once",
-                    new Edit("Placement", "List.of(location, Twins.of(location))", "List.of(location)")),
+                    new Edit("Placement", "List.of(sidecar, Twins.of(sidecar))", "List.of(sidecar)")),
             new Mutation(
                     "twin-kept",
                     "A twin stays for as long as its object",

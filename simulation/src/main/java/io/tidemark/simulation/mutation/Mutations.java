@@ -292,6 +292,7 @@ final class Mutations {
                     TermMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
+                    StoreMutations.ALL,
                     CopyMutations.ALL,
                     PanelMutations.ALL,
                     GrowthMutations.ALL,

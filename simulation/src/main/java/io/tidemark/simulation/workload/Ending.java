@@ -6,6 +6,7 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.cluster.Losses;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Violation;
@@ -57,7 +58,11 @@ final class Ending {
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
-        new Losses(cluster, client).tryOne();
+        if (cluster.furtherStores().orElse(null) instanceof FurtherStores stores) {
+            new Storekeeper(cluster, stores).loseOne(client);
+        } else {
+            new Losses(cluster, client).tryOne();
+        }
     }
 
     private void awaitNoGarbage() {

@@ -7,6 +7,7 @@ import io.tidemark.engine.follow.Follower;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Cargo;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 
 /** One seed's story: random tables, a random cluster and crowd of users, some tens of seconds of faults, and a calm end. */
 public final class RandomRun {
+    private static final double SHARE_WITH_SEVERAL_STORES = 0.1;
+
     private final World world;
     private final Dice dice;
     private final Cluster cluster;
@@ -47,6 +50,9 @@ public final class RandomRun {
         world.note(() -> (followed ? "FOLLOWED" : shape) + " " + retention + " " + settings);
         this.cluster = new Cluster(world, followed ? Shape.FOLLOWED : shape.schema(), retention, settings);
         this.rows = new RowMaker(dice);
+        if (dice.chance(SHARE_WITH_SEVERAL_STORES)) {
+            cluster.addStores(dice.between(1, 2), dice.among(0, 0, 2));
+        }
     }
 
     public void run() {
@@ -111,12 +117,16 @@ public final class RandomRun {
             nemesis.begin();
             repeat(user("nemesis"), Duration.ofMillis(dice.among(2000, 6000)), nemesis::step);
         }
+        cluster.furtherStores()
+                .ifPresent(stores ->
+                        repeat(user("storekeeper"), Duration.ofSeconds(8), new Storekeeper(cluster, stores)::step));
         if (!followed) {
             temptToLose(neighbours.isEmpty());
         }
         director.process().sleep(Duration.ofSeconds(dice.between(15, 40)));
         // Users die in the middle of whatever they do. What they have sent may still arrive.
         users.forEach(user -> user.process().kill());
+        cluster.furtherStores().ifPresent(FurtherStores::bringAllBack);
         if (sourceWriter != null) {
             SourceReads reads = new SourceReads(cluster, director);
             reads.awaitLatest();

@@ -51,7 +51,8 @@ final class Repairer {
         } catch (TidemarkException e) {
             boolean overtaken =
                     e.code() == ErrorCode.REFUSED && oracle.state().header().dropped();
-            if (!overtaken && !oracle.explains(e)) {
+            boolean putOff = e.code() == ErrorCode.REFUSED && e.getMessage().contains("retire-store");
+            if (!overtaken && !putOff && !oracle.explains(e)) {
                 throw e;
             }
         }

@@ -84,7 +84,7 @@ final class Story {
         tell(cluster, servers, script);
     }
 
-    private static void tell(Cluster cluster, int servers, Consumer<Story> script) {
+    static void tell(Cluster cluster, int servers, Consumer<Story> script) {
         cluster.run(servers, 2, 1, client -> {
             script.accept(new Story(cluster, client));
             if (cluster.oracle()

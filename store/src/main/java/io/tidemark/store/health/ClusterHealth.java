@@ -1,6 +1,8 @@
 package io.tidemark.store.health;
 
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,6 +72,11 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     @Override
+    public boolean hasChoiceFor(String location) {
+        return holderIs(location, member -> member.peersInUse().findAny().isPresent());
+    }
+
+    @Override
     public boolean shouldPassOver(String location) {
         return holderIs(location, Member::isPassedOver);
     }
@@ -80,25 +88,91 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     private boolean holderIs(String location, Predicate<Member> test) {
-        if (!hasChoice()) {
-            return false;
+        return hasChoice() && memberOf(location).filter(test).isPresent();
+    }
+
+    private Optional<Member> memberOf(String location) {
+        if (members.size() == 1 || Locations.isUri(location)) {
+            return Optional.empty();
         }
         ObjectStore store = holder.apply(location);
-        return members.stream().anyMatch(member -> member.store.equals(store) && test.test(member));
+        return members.stream().filter(member -> member.store.equals(store)).findFirst();
+    }
+
+    @Override
+    public boolean crowds(String location, String other) {
+        return holderIs(
+                location,
+                member -> member.store.equals(holder.apply(other))
+                        && !member.peers.stream().allMatch(Member::isPassedOver));
+    }
+
+    @Override
+    public boolean hasFurtherStores() {
+        return members.stream().anyMatch(member -> member.store.presence().isPresent());
+    }
+
+    @Override
+    public OptionalInt furtherStoreOf(String location) {
+        return memberOf(location).filter(member -> member.store.presence().isPresent()).stream()
+                .mapToInt(members::indexOf)
+                .findFirst();
+    }
+
+    @Override
+    public List<Standing> standings() {
+        return members.stream().map(member -> member.store.standing()).toList();
+    }
+
+    @Override
+    public Standing standingOf(String location) {
+        return memberOf(location).map(member -> member.store.standing()).orElse(Standing.IN_USE);
+    }
+
+    @Override
+    public boolean wasIn(String store, String location) {
+        return memberOf(location)
+                .filter(member ->
+                        member.store.isRetired() && member.store.uriOf("").equals(Locations.asFolder(store)))
+                .isPresent();
+    }
+
+    @Override
+    public void failIfAway(String location) {
+        try {
+            memberOf(location)
+                    .filter(member -> !member.store.isRetired())
+                    .ifPresent(member -> member.store.failIfAway());
+        } catch (StoreFault away) {
+            throw away.ofReading(location, holder.apply(location).uriOf(location));
+        }
+    }
+
+    @Override
+    public List<StoreTrouble> silences() {
+        return inUse().filter(member ->
+                        member.store.presence().filter(Presence::isSilent).isPresent())
+                .map(member -> member.troubleOf(new Outstanding.Trouble("It does not answer", true)))
+                .toList();
+    }
+
+    private Stream<Member> inUse() {
+        return members.stream().filter(member -> !member.store.isRetired());
     }
 
     @Override
     public List<StoreTrouble> troubles() {
-        return members.stream().flatMap(member -> member.trouble().stream()).toList();
+        return inUse().flatMap(member -> member.trouble().stream()).toList();
     }
 
     @Override
     public boolean isQuick(int store) {
-        return members.get(store)
-                .store
-                .probe()
-                .filter(time -> time.compareTo(QUICK) < 0)
-                .isPresent();
+        return !members.get(store).store.isRetired()
+                && members.get(store)
+                        .store
+                        .probe()
+                        .filter(time -> time.compareTo(QUICK) < 0)
+                        .isPresent();
     }
 
     private static boolean isFarSlower(Duration time, Duration other) {
@@ -126,6 +200,10 @@ public final class ClusterHealth implements StoreHealth {
         }
 
         boolean isPassedOver() {
+            List<Member> peers = peersInUse().toList();
+            if (store.isRetired()) {
+                return !peers.isEmpty();
+            }
             if (!limps()) {
                 return false;
             }
@@ -167,14 +245,13 @@ public final class ClusterHealth implements StoreHealth {
         }
 
         synchronized Optional<StoreTrouble> trouble() {
-            Optional<StoreTrouble> now = store.lastingTrouble()
-                    .map(trouble -> new StoreTrouble(
-                            members.indexOf(this),
-                            "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
-                                    + trouble.problem(),
-                            trouble.failing(),
-                            vital,
-                            store.troublesLogPuts()));
+            store.presence().ifPresent(Presence::look);
+            Optional<StoreTrouble> now = store.presence()
+                    .filter(Presence::hasLasted)
+                    .flatMap(Presence::absence)
+                    .map(why -> new Outstanding.Trouble(why, true))
+                    .or(store::lastingTrouble)
+                    .map(this::troubleOf);
             limps();
             if (now.isPresent() != reported) {
                 reported = now.isPresent();
@@ -183,6 +260,20 @@ public final class ClusterHealth implements StoreHealth {
                         () -> LOG.info("The store {} works again", store.uriOf("")));
             }
             return now;
+        }
+
+        StoreTrouble troubleOf(Outstanding.Trouble trouble) {
+            return new StoreTrouble(
+                    members.indexOf(this),
+                    "The store " + store.uriOf("") + (trouble.failing() ? " fails. " : " is slow. ")
+                            + trouble.problem(),
+                    trouble.failing(),
+                    vital,
+                    store.troublesLogPuts());
+        }
+
+        private Stream<Member> peersInUse() {
+            return peers.stream().filter(peer -> !peer.store.isRetired());
         }
 
         /** Of a quick store's new objects. The square lets a store of half the capacity settle at a short queue. */
@@ -211,7 +302,7 @@ public final class ClusterHealth implements StoreHealth {
         }
 
         private Stream<WatchedStore> wellPeers() {
-            return peers.stream().filter(peer -> !peer.limping).map(peer -> peer.store);
+            return peersInUse().filter(peer -> !peer.limping).map(peer -> peer.store);
         }
 
         private boolean isWell() {

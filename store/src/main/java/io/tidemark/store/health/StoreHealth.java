@@ -1,6 +1,8 @@
 package io.tidemark.store.health;
 
+import io.tidemark.store.Twins;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -13,6 +15,10 @@ public interface StoreHealth {
 
     /** Whether an object of another name could go to another store. */
     default boolean hasChoice() {
+        return false;
+    }
+
+    default boolean hasChoiceFor(String location) {
         return false;
     }
 
@@ -30,17 +36,59 @@ public interface StoreHealth {
         return List.of();
     }
 
+    /** The stores that have answered nothing for a second, though they were asked. */
+    default List<StoreTrouble> silences() {
+        return List.of();
+    }
+
+    /** Whether there is a data or an upload store, without which the cluster goes on. */
+    default boolean hasFurtherStores() {
+        return false;
+    }
+
+    /** The place in the layout of the data or upload store to which a name leads. */
+    default OptionalInt furtherStoreOf(String location) {
+        return OptionalInt.empty();
+    }
+
+    /** Of each store of the layout. */
+    default List<Standing> standings() {
+        return List.of();
+    }
+
+    default Standing standingOf(String location) {
+        return Standing.IN_USE;
+    }
+
+    /** Whether a name leads to the retired store that has this URI. */
+    default boolean wasIn(String store, String location) {
+        return false;
+    }
+
+    /** For one who waits for a read, which may hang for minutes. */
+    default void failIfAway(String location) {}
+
+    /** Whether two objects would share a store, though another could take one. */
+    default boolean crowds(String location, String other) {
+        return false;
+    }
+
     /** Tries a store now, and returns whether it took a write and a read quickly. */
     default boolean isQuick(int store) {
         return false;
     }
 
-    /** An object's name decides its store, so this draws random names until their objects avoid those that limp. */
+    /** An object's name decides its store, so this draws random names until their objects avoid those that limp, and twins lie apart. */
     default <T> T choose(Supplier<T> draw, Function<T, List<String>> locations) {
         T name = draw.get();
-        for (int i = 1; i < MOST_DRAWS && locations.apply(name).stream().anyMatch(this::declines); i++) {
+        for (int i = 1; i < MOST_DRAWS && isUnfit(locations.apply(name)); i++) {
             name = draw.get();
         }
         return name;
+    }
+
+    private boolean isUnfit(List<String> locations) {
+        return locations.stream()
+                .anyMatch(one -> declines(one) || (locations.contains(Twins.of(one)) && crowds(one, Twins.of(one))));
     }
 }

@@ -1,8 +1,12 @@
 package io.tidemark.store.health;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Upload;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One store of a cluster, whose requests are timed. Reads, writes and log puts are judged apart, since each can fail alone. */
 public final class WatchedStore extends ForwardingStore {
+    /** The object by which a store is known to be the cluster's. */
+    public static final String CLAIM = "layout/claim";
+
     private static final String PROBE = "probe/health";
 
     /** So that a store which is nearly full does not pass. */
@@ -32,17 +39,56 @@ public final class WatchedStore extends ForwardingStore {
     private final Outstanding reads;
     private final Outstanding writes;
     private final Outstanding logPuts;
+    private final Outstanding listings;
     private final Deque<Duration> writeTimes = new ArrayDeque<>();
+    private final @Nullable Presence presence;
     private volatile @Nullable Runnable unpassedCheck;
+    private volatile boolean retired;
 
-    /** @param check must pass once before the store is used */
+    /** @param check for a data or upload store, which may be away. It must pass once before the store is used. */
     public WatchedStore(ObjectStore inner, Scheduler scheduler, @Nullable Runnable check) {
         super(inner);
         this.scheduler = scheduler;
         this.reads = new Outstanding(scheduler);
         this.writes = new Outstanding(scheduler);
         this.logPuts = new Outstanding(scheduler);
+        this.listings = new Outstanding(scheduler);
         this.unpassedCheck = check;
+        this.presence = check == null
+                ? null
+                : new Presence(scheduler, () -> claimed(this::requireClaim).get());
+    }
+
+    public void retire() {
+        retired = true;
+    }
+
+    public boolean hasPassedCheck() {
+        return unpassedCheck == null;
+    }
+
+    public Standing standing() {
+        if (retired) {
+            return Standing.RETIRED;
+        }
+        return presence != null && presence.isLongAway() ? Standing.AWAY : Standing.IN_USE;
+    }
+
+    public boolean isRetired() {
+        return retired;
+    }
+
+    Optional<Presence> presence() {
+        return Optional.ofNullable(presence);
+    }
+
+    /** Spares a request its retries. A folder fails at once by itself, and so works again at once. */
+    public void failIfAway() {
+        Optional<String> absence = presence().flatMap(Presence::absence);
+        if (absence.isPresent() && !Locations.isFileUri(uriOf(""))) {
+            throw new StoreFault(
+                    StoreFault.Kind.AWAY, null, "The store " + uriOf("") + " is away. " + absence.get(), null);
+        }
     }
 
     public ObjectStore unwatched() {
@@ -59,16 +105,19 @@ public final class WatchedStore extends ForwardingStore {
 
     @Override
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+        if (kind == RequestKind.LIST && presence == null) {
+            return notingOutcome(request);
+        }
         // Listings and deletes take as long as they are large, which nobody knows beforehand.
         return kind == RequestKind.GET || kind == RequestKind.STAT
-                ? watch(reads, 0, checked(request))
+                ? watch(reads, 0, checked(doubtingAbsence(request)))
                 : checked(request).get();
     }
 
     @Override
     protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
         return switch (kind) {
-            case READ -> watch(reads, bytes, checked(request));
+            case READ -> watch(reads, bytes, checked(doubtingAbsence(request)));
             case PUT, UPLOAD -> watch(writes, bytes, checked(request));
             case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(request));
             default -> super.around(kind, bytes, request);
@@ -78,7 +127,7 @@ public final class WatchedStore extends ForwardingStore {
     /** A full disk or a refused part shows long before the upload finishes. */
     @Override
     public Upload upload(String location) {
-        Upload upload = notingFailure(checked(() -> super.upload(location)));
+        Upload upload = notingFailure(writes, claimed(() -> super.upload(location)));
         return new Upload() {
             @Override
             public void write(byte[] bytes, int offset, int length) {
@@ -87,7 +136,7 @@ public final class WatchedStore extends ForwardingStore {
 
             @Override
             public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
-                return notingFailure(() -> upload.send(bytes, offset, length));
+                return notingFailure(writes, () -> upload.send(bytes, offset, length));
             }
 
             @Override
@@ -115,11 +164,15 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     boolean hasStumbled() {
-        return kinds().anyMatch(Outstanding::anyBad);
+        return kinds().anyMatch(Outstanding::anyBad) || isAway();
     }
 
     boolean isFailing() {
-        return kinds().anyMatch(Outstanding::failsOrIsSilent);
+        return kinds().anyMatch(Outstanding::failsOrIsSilent) || isAway();
+    }
+
+    private boolean isAway() {
+        return presence().flatMap(Presence::absence).isPresent();
     }
 
     Optional<Outstanding.Trouble> lastingTrouble() {
@@ -144,31 +197,72 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     private Stream<Outstanding> kinds() {
-        return Stream.of(reads, writes, logPuts);
+        return Stream.of(reads, writes, logPuts, listings);
     }
 
     private <T> Supplier<T> checked(Supplier<T> request) {
+        Presence watching = presence;
+        return watching == null ? request : () -> watching.during(claimed(request));
+    }
+
+    /** A store that has come up with the wrong disk lacks every object. It may get the right one between two requests. */
+    private <T> Supplier<T> doubtingAbsence(Supplier<T> read) {
+        return presence == null
+                ? read
+                : () -> {
+                    try {
+                        T found = read.get();
+                        if (!Optional.empty().equals(found)) {
+                            return found;
+                        }
+                    } catch (MissingObjectException doubted) {
+                        // The second read throws it again.
+                    }
+                    requireClaim();
+                    return read.get();
+                };
+    }
+
+    private ObjectInfo requireClaim() {
+        return inner.stat(CLAIM)
+                .orElseThrow(() -> new StoreFault(
+                        StoreFault.Kind.AWAY,
+                        null,
+                        "The store " + uriOf("") + " lacks its " + CLAIM + ", so it was emptied or has the wrong disk",
+                        null));
+    }
+
+    private <T> Supplier<T> claimed(Supplier<T> request) {
         return () -> {
             try {
                 passCheck();
             } catch (TidemarkException e) {
                 // It says nothing of the object that was asked for.
-                throw e.code() == ErrorCode.UNAVAILABLE ? e : ErrorCode.UNAVAILABLE.error(e.getMessage());
+                throw StoreFault.is(StoreFault.Kind.THROTTLED, e)
+                        ? e
+                        : new StoreFault(StoreFault.Kind.AWAY, null, e.getMessage(), null);
             }
             return request.get();
         };
     }
 
     /** For a step whose success proves nothing, since it may only have filled a buffer. */
-    private <T> T notingFailure(Supplier<T> step) {
+    private <T> T notingFailure(Outstanding kind, Supplier<T> step) {
         try {
             return step.get();
         } catch (TidemarkException e) {
             if (e.code() == ErrorCode.UNAVAILABLE) {
-                writes.failed(writes.begin(1), e.getMessage());
+                kind.failed(kind.begin(1), e.getMessage());
             }
             throw e;
         }
+    }
+
+    /** An idle worker sends nothing but listings. */
+    private <T> T notingOutcome(Supplier<T> listing) {
+        T result = notingFailure(listings, listing);
+        listings.forget();
+        return result;
     }
 
     private void passCheck() {

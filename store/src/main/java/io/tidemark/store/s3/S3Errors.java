@@ -1,6 +1,7 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.core.StoreFault;
+import io.tidemark.core.TidemarkException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.cert.CertificateException;
@@ -68,6 +69,14 @@ public final class S3Errors {
             unreachable |= cause instanceof IOException || cause instanceof RetryableException;
         }
         return fromSdk && unreachable;
+    }
+
+    /** Whether a store has refused the credentials, and has not merely lost its bucket. */
+    public static boolean deniesWhatIsThere(TidemarkException failure) {
+        return StoreFault.behind(failure)
+                .filter(fault -> fault.kind() == StoreFault.Kind.DENIED)
+                .filter(fault -> !(fault.getCause() instanceof S3Exception reply && hasCode(reply, "NoSuchBucket")))
+                .isPresent();
     }
 
     /** A gateway says this while it has no store behind it. The store's own 404 has a code. */

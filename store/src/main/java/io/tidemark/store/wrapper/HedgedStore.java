@@ -28,6 +28,8 @@ public final class HedgedStore extends RepeatingStore {
 
     private static final int MOST_IN_FLIGHT_BESIDE_A_FOOTER = 16;
 
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
     private final AtomicInteger inFlight = new AtomicInteger();
     /** By bucket, or a store that is slower than the others would get every request twice. */
     private final Map<String, HedgeDelay> usual = new ConcurrentHashMap<>();
@@ -57,7 +59,7 @@ public final class HedgedStore extends RepeatingStore {
 
     @Override
     <T> T repeated(String location, Supplier<T> request) {
-        return hedge(LOG_SLOT.matcher(location).matches() ? forSlots : usualFor(location), request);
+        return hedge(location, LOG_SLOT.matcher(location).matches() ? forSlots : usualFor(location), request);
     }
 
     private HedgeDelay usualFor(String location) {
@@ -76,7 +78,7 @@ public final class HedgedStore extends RepeatingStore {
         });
     }
 
-    private <T> T hedge(HedgeDelay patience, Supplier<T> request) {
+    private <T> T hedge(String location, HedgeDelay patience, Supplier<T> request) {
         if (inFlight.get() >= MOST_IN_FLIGHT) {
             return scheduler.blocking(request);
         }
@@ -87,6 +89,9 @@ public final class HedgedStore extends RepeatingStore {
             copies.add(send(request));
             earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
             scheduler.awaitDone(earliest, patience.get());
+        }
+        while (!earliest.isDone() && health().hasFurtherStores() && !scheduler.awaitDone(earliest, BETWEEN_LOOKS)) {
+            health().failIfAway(location);
         }
         return firstOf(copies);
     }

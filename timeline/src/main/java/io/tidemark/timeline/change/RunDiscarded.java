@@ -1,5 +1,6 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
@@ -14,14 +15,12 @@ public record RunDiscarded(long index, long run) implements Change {
 
     @Override
     public void apply(Draft draft) {
-        draft.updateCoverage(index, coverage -> {
-            long[] covered =
-                    Objects.requireNonNull(coverage.runs().get(run)).run().fileIds();
-            return coverage.minusRuns(List.of(run))
-                    .plusDebt(Arrays.stream(covered)
-                            .filter(draft.before::retains)
-                            .boxed()
-                            .toList());
-        });
+        draft.updateCoverage(index, coverage -> without(coverage, run, draft.before));
+    }
+
+    public static Coverage without(Coverage coverage, long run, TableState state) {
+        long[] covered = Objects.requireNonNull(coverage.runs().get(run)).run().fileIds();
+        return coverage.minusRuns(List.of(run))
+                .plusDebt(Arrays.stream(covered).filter(state::retains).boxed().toList());
     }
 }

@@ -24,6 +24,7 @@ final class StepDownPolicy {
     static final Duration INTERVAL = Duration.ofMillis(500);
 
     private static final Logger LOG = LoggerFactory.getLogger(StepDownPolicy.class);
+    private static final Duration TIME_FOR_A_REPLY = Duration.ofMillis(150);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
     /** A server that has stood down sends few requests, and could seem well again before another has taken over. */
@@ -57,6 +58,9 @@ final class StepDownPolicy {
 
     /** Called again and again by one thread. */
     void review() {
+        if (host.candidacy().stands() && handOverIfAloneInSilence()) {
+            return;
+        }
         List<StoreTrouble> now = health.troubles();
         if (!now.isEmpty()) {
             recent = now;
@@ -66,25 +70,54 @@ final class StepDownPolicy {
         }
         Optional<String> fitter = Optional.empty();
         try {
-            fitter = recent.stream().anyMatch(this::mayBeOwn) ? findFitter() : fitter;
+            fitter = recent.stream().anyMatch(this::mayBeOwn) ? findFitter(recent) : fitter;
         } finally {
             comparisonsLost = fitter.isPresent() ? comparisonsLost + 1 : 0;
             int enough = recent.stream().anyMatch(StoreTrouble::failing) ? COMPARISONS_IF_FAILING : COMPARISONS_IF_SLOW;
             fitter = fitter.filter(_ -> comparisonsLost >= enough);
-            String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
-                    .orElse(null);
-            if (reason != null && host.candidacy().unfitness().isEmpty()) {
-                LOG.warn("This server gives up its tables. {}", reason);
-            }
-            host.candidacy().setUnfitness(reason);
+            setUnfitness(fitter);
         }
         fitter.ifPresent(this::offerTables);
+    }
+
+    private void setUnfitness(Optional<String> fitter) {
+        String reason = fitter.map(url -> recent.getFirst().problem() + ". It works for " + url)
+                .orElse(null);
+        boolean news = reason != null && host.candidacy().unfitness().isEmpty();
+        host.candidacy().setUnfitness(reason);
+        if (news) {
+            LOG.warn("This server gives up its tables. {}", reason);
+        }
+    }
+
+    /**
+     * A store that answers another server twice, and this one not at all meanwhile, needs no longer watch. The log is within
+     * reach then, so the tables are handed over, and nobody waits for this server's silence.
+     */
+    private boolean handOverIfAloneInSilence() {
+        List<StoreTrouble> silences = health.silences();
+        Optional<String> fitter = Optional.empty();
+        for (int i = 0; i < COMPARISONS_IF_FAILING; i++) {
+            fitter = silences.isEmpty() ? Optional.empty() : findFitter(silences);
+            if (fitter.isEmpty()
+                    || !host.lifetime().pause(TIME_FOR_A_REPLY)
+                    || !health.silences().containsAll(silences)) {
+                return false;
+            }
+        }
+        recent = silences;
+        ailedNanos = scheduler.nanoTime();
+        comparisonsLost = COMPARISONS_IF_SLOW;
+        setUnfitness(fitter);
+        tables.all().forEach(table -> scheduler.start(table.takeovers()::handOver));
+        fitter.ifPresent(this::offerTables);
+        return true;
     }
 
     /** The reply to {@link Message.TryStores}. */
     boolean canUse(List<Integer> stores) {
         stores.forEach(store -> complaintNanos.put(store, scheduler.nanoTime()));
-        boolean well = health.troubles().isEmpty();
+        boolean well = health.troubles().isEmpty() && health.silences().isEmpty();
         return stores.stream().allMatch(this::isQuick)
                 && well
                 && host.candidacy().stands()
@@ -111,9 +144,9 @@ final class StepDownPolicy {
                 && scheduler.since(last).compareTo(time) < 0;
     }
 
-    private Optional<String> findFitter() {
+    private Optional<String> findFitter(List<StoreTrouble> troubles) {
         Message question =
-                new Message.TryStores(recent.stream().map(StoreTrouble::store).toList());
+                new Message.TryStores(troubles.stream().map(StoreTrouble::store).toList());
         List<String> others = new ServerDirectory(host.node().store())
                 .urls().stream().filter(url -> !url.equals(host.url())).toList();
         return scheduler.map(others, others.size(), url -> Optional.of(url).filter(_ -> agrees(url, question))).stream()

@@ -2,6 +2,7 @@ package io.tidemark.format.parquet.identity;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
@@ -37,6 +38,11 @@ public final class SummedFile extends ForwardingStore {
                 return Optional.of(BlockSums.decode(file.store().get(location), location, source));
             } catch (DamagedObjectException lost) {
                 // The digest gives them again.
+            } catch (StoreFault fault) {
+                if (file.store().health().furtherStoreOf(location).isEmpty()
+                        || fault.kind() == StoreFault.Kind.THROTTLED) {
+                    throw fault;
+                }
             }
         } else if (PageStream.hasChecksums(file, footer)) {
             return Optional.empty();

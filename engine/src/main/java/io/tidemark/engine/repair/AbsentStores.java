@@ -1,0 +1,141 @@
+package io.tidemark.engine.repair;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
+import io.tidemark.engine.build.IndexTasks;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.engine.job.Term;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
+import io.tidemark.store.health.Standing;
+import io.tidemark.store.health.StoreHealth;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a table's runs rebuilt that lie in a store which is away or retired. Only after a retirement does it also mend twins, and
+ * have a followed table read lost deletes from its source again.
+ */
+public final class AbsentStores {
+    private static final Duration INTERVAL = Duration.ofSeconds(2);
+    private static final int PARALLEL_LOOKS = 16;
+
+    /** A build may bring shards from before a retirement. */
+    private record Occasion(long retired, List<Long> readyIndexes) {}
+
+    private final Term term;
+    private final StoreHealth stores;
+    private final Consumer<Set<Long>> retake;
+    private @Nullable Occasion mended;
+
+    /** @param retake takes the files with these ids in afresh from the source */
+    public AbsentStores(Term term, Consumer<Set<Long>> retake) {
+        this.term = term;
+        this.stores = term.node().store().health();
+        this.retake = retake;
+    }
+
+    public void start() {
+        if (stores.hasFurtherStores()) {
+            term.lifetime()
+                    .repeat("Doing without a store in table " + term.state().name(), INTERVAL, this::round);
+        }
+    }
+
+    /** A repair could not tell what is lost, and would wait in silence. */
+    public static void requireNoneAway(Term term) {
+        StoreHealth stores = term.node().store().health();
+        stores.troubles().stream()
+                .filter(trouble -> stores.standings().get(trouble.store()) == Standing.AWAY)
+                .findFirst()
+                .ifPresent(trouble -> {
+                    throw ErrorCode.REFUSED.error(
+                            "Cannot repair while a store is away. If it is lost for good, run `tidemark retire-store`. "
+                                    + trouble.problem());
+                });
+    }
+
+    private void round() {
+        List<Standing> standings = stores.standings();
+        TableState state = term.state();
+        if (state.header().dropped() || standings.stream().allMatch(Standing.IN_USE::equals)) {
+            return;
+        }
+        if (standings.contains(Standing.AWAY)) {
+            rebuildRuns(state, location -> stores.standingOf(location) == Standing.AWAY);
+        }
+        Occasion now = new Occasion(
+                Collections.frequency(standings, Standing.RETIRED),
+                state.indexes().values().stream()
+                        .filter(Index::ready)
+                        .map(Index::id)
+                        .toList());
+        if (now.retired() > 0 && !now.equals(mended)) {
+            rebuildRuns(state, this::isLost);
+            mendDeletes();
+            mended = now;
+        }
+    }
+
+    /** The repair of a large run finds its other shards by itself. */
+    private void rebuildRuns(TableState state, Predicate<String> gone) {
+        for (Index index : state.indexes().values()) {
+            term.scheduler()
+                    .map(
+                            List.copyOf(index.coverage().runs().values()),
+                            PARALLEL_LOOKS,
+                            stored -> stored.damaged().isEmpty()
+                                    && stored.run().shards().stream()
+                                            .map(shard -> shard.slice().location())
+                                            .anyMatch(location -> gone.test(location)
+                                                    && IndexTasks.reportDamage(term, index.id(), location)));
+        }
+    }
+
+    private void mendDeletes() {
+        List<String> harmed = term
+                .scheduler()
+                .map(
+                        twinned(term.state()),
+                        PARALLEL_LOOKS,
+                        object -> Optional.of(object).filter(_ -> isLost(object) || isLost(Twins.of(object))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        new TwinRepair(term).mend(term.state(), Set.copyOf(harmed));
+        if (harmed.isEmpty() || term.state().following() == null) {
+            return;
+        }
+        List<String> missing = harmed.stream().filter(this::isLost).toList();
+        // Cleanup may have taken an object rightly meanwhile.
+        TableState state = term.confirmedState();
+        List<DamagedObjectException> lost = missing.stream()
+                .filter(Set.copyOf(twinned(state))::contains)
+                .<DamagedObjectException>map(MissingObjectException::new)
+                .toList();
+        if (!lost.isEmpty()) {
+            LostDeletes deletes =
+                    new LostDeletes(term, LossInquiry.proofIn(lost).orElseThrow());
+            retake.accept(deletes.harmedFiles(state));
+            deletes.dropShards();
+        }
+    }
+
+    private static List<String> twinned(TableState state) {
+        return NamedObjects.twinned(state).distinct().toList();
+    }
+
+    private boolean isLost(String location) {
+        return stores.standingOf(location) == Standing.RETIRED
+                && term.node().store().stat(location).isEmpty();
+    }
+}

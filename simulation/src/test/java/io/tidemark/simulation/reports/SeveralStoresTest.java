@@ -1,0 +1,255 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.FurtherStores;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.World;
+import io.tidemark.store.ClusterStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.state.Leader;
+import io.tidemark.timeline.state.Retention;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One data or upload store of several is away or lost. */
+class SeveralStoresTest {
+    private static final int FILES = 12;
+    private static final Settings SETTINGS =
+            Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000"));
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSES", "SHOWS_NOTHING"})
+    void onColdNodesOnlyTheRowsOfItsOwnFilesFailAndNothingIsTakenForLost(FurtherStores.Absence kind) {
+        withRows((story, stores) -> {
+            URI store = stores.addresses().getFirst();
+            Map<Integer, String> absent = filesIn(store, story, stores);
+            stores.takeAway(store, _ -> true, kind);
+            restartAll(story);
+
+            assertOnlyFail(absent, ErrorCode.UNAVAILABLE, story);
+            story.client.process().sleep(Duration.ofSeconds(90));
+            assertOnlyFail(absent, ErrorCode.UNAVAILABLE, story);
+            assertThatThrownBy(() -> story.client.execute(new Repair(List.copyOf(absent.values()), true, false)))
+                    .hasMessageContaining("retire-store");
+
+            stores.bringAllBack();
+            story.client.process().sleep(Duration.ofSeconds(5));
+            story.awaitIndexes();
+            assertOnlyFail(Map.of(), ErrorCode.UNAVAILABLE, story);
+        });
+    }
+
+    @Test
+    void commitsAndSettlingGoOnWithoutIt() {
+        withRows((story, stores) -> {
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+            for (int id = 0; id < FILES; id++) {
+                Object[] again = row(id, "again");
+                story.await("a commit", () -> Client.succeeds(() -> story.write(again)));
+            }
+
+            Settle settle = new Settle(story.state().instant(), true);
+            story.await("settling", () -> Client.succeeds(() -> story.client.execute(settle)));
+            assertThat(story.state().tail().unsettledBy(Long.MAX_VALUE)).isFalse();
+            assertOnlyFail(Map.of(), ErrorCode.UNAVAILABLE, story);
+        });
+    }
+
+    @Test
+    void onceRetiredItStaysOutOfUseAndItsFilesCanBeGivenUp() {
+        withRows((story, stores) -> {
+            URI store = stores.addresses().getFirst();
+            Map<Integer, String> lost = filesIn(store, story, stores);
+            assertThatThrownBy(() -> retire(store, story)).hasMessageContaining("it is there");
+            lose(store, story, stores);
+            stores.bringAllBack();
+            restartAll(story);
+
+            assertOnlyFail(lost, ErrorCode.DAMAGED, story);
+            IntStream.range(FILES, 2 * FILES).forEach(id -> story.write(row(id, "new")));
+            assertThatThrownBy(() -> story.client.execute(new Repair(List.of(), false, false)))
+                    .hasMessageContainingAll(lost.values().toArray(String[]::new))
+                    .hasMessageContaining("--give-up");
+
+            lost.keySet().forEach(id -> story.write(row(id, "again")));
+            story.cluster.oracle().allowRetention(0);
+            story.client.execute(new Repair(List.of("s3://" + store.getHost()), false, false));
+            assertThat(story.state().retainedFiles())
+                    .noneMatch(file -> lost.containsValue(file.source().location()));
+            assertOnlyFail(Map.of(), ErrorCode.DAMAGED, story);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aFollowedTableBecomesWholeByItself(int lostStores) {
+        Schema schema = Story.schema(List.of(), "id string", "leg long", "serial long", "tag string");
+        AtomicInteger withBothCopiesLost = new AtomicInteger();
+        tell(schema, 4, 0, (story, stores) -> {
+            AtomicLong serial = new AtomicLong();
+            SourceWriter writer = new SourceWriter(
+                    story.cluster.source(),
+                    story.cluster.world(),
+                    () -> LongStream.range(0, 8)
+                            .mapToObj(i -> row("id" + serial.get() % 30, i, serial.incrementAndGet(), "tag"))
+                            .toList());
+            story.cluster.oracle().follow(story.cluster.source());
+            story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
+            story.build(Layout.HASH, "id");
+            for (int i = 0; i < 40; i++) {
+                writer.step();
+                story.client.execute(new FollowCommand.CatchUp());
+            }
+            List<URI> lost = stores.addresses().subList(0, lostStores);
+            Predicate<String> isLost = location -> lost.contains(stores.homeOf(location));
+            withBothCopiesLost.addAndGet((int) NamedObjects.twinned(story.state())
+                    
+                    .filter(location -> isLost.test(location) && isLost.test(Twins.of(location)))
+                    .count());
+            lost.forEach(store -> stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES));
+            writer.step();
+
+            lost.forEach(store -> lose(store, story, stores));
+
+            story.await("a whole table", () -> NamedObjects.of(story.state()).noneMatch(isLost));
+            restartAll(story);
+            story.awaitIndexes();
+            story.client.verify("id");
+        });
+        assertThat(withBothCopiesLost.get() > 0).isEqualTo(lostStores > 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSES,1", "HANGS,1", "HANGS,2"})
+    void aSequencerThatAloneLosesAnUploadStoreHandsOverInThreeSeconds(FurtherStores.Absence kind, int uploadStores) {
+        tell(Story.TAGGED, 0, uploadStores, (story, stores) -> {
+            story.write(row(0, "first"));
+            Machine sequencer = story.cluster.sequencer();
+            Cargo[] parts = IntStream.range(1, 8)
+                    .mapToObj(id -> story.upload(story.spec(), row(id, "held")))
+                    .toArray(Cargo[]::new);
+            stores.takeAway(stores.addresses().getFirst(), sequencer.name()::equals, kind);
+            long startNanos = story.client.process().nanoTime();
+
+            story.commit(parts);
+
+            assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofSeconds(3));
+            assertThat(story.cluster.sequencer()).isNotEqualTo(sequencer);
+        });
+    }
+
+    @Test
+    void aStoreThatIsAwayForAllMovesNoTable() {
+        tell(Story.TAGGED, 0, 2, (story, stores) -> {
+            story.write(row(0, "first"));
+            Leader before = story.state().leader();
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+            story.client.process().sleep(Duration.ofSeconds(10));
+            stores.bringAllBack();
+            story.client.process().sleep(Duration.ofSeconds(30));
+
+            assertThat(story.state().leader()).isEqualTo(before);
+        });
+    }
+
+    private static void assertOnlyFail(Map<Integer, String> files, ErrorCode code, Story story) {
+        for (int id = 0; id < FILES; id++) {
+            Condition key = Condition.equalTo(id);
+            if (files.get(id) instanceof String file) {
+                assertThatThrownBy(() -> story.read("id", key, ReadOptions.LATEST))
+                        .as(file)
+                        .isInstanceOfSatisfying(TidemarkException.class, e -> {
+                            assertThat(e.code()).isEqualTo(code);
+                            assertThat(e.getMessage())
+                                    .containsAnyOf(files.values().toArray(String[]::new));
+                        });
+            } else {
+                assertThat(story.read("id", key, ReadOptions.LATEST).rows()).hasSize(1);
+            }
+        }
+    }
+
+    /** By the id of the row that each has. */
+    private static Map<Integer, String> filesIn(URI store, Story story, FurtherStores stores) {
+        Map<Integer, String> files = story.state()
+                .retainedFiles()
+                .filter(file -> stores.homeOf(file.source().location()).equals(store))
+                .collect(Collectors.toMap(
+                        file -> (int) file.id(), file -> file.source().location()));
+        assertThat(files).isNotEmpty();
+        return files;
+    }
+
+    private static void lose(URI store, Story story, FurtherStores stores) {
+        stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES);
+        retire(store, story);
+        stores.forbid(store);
+    }
+
+    private static void retire(URI store, Story story) {
+        ((ClusterStore) story.client.store()).retire(store);
+    }
+
+    private static void restartAll(Story story) {
+        story.cluster.machines().forEach(Machine::crash);
+        story.cluster.machines().forEach(Machine::restart);
+    }
+
+    /** Each file has a live row and a deleted one. Some of the commits are settled. */
+    private static void withRows(BiConsumer<Story, FurtherStores> script) {
+        tell(Story.TAGGED, 2, 0, (story, stores) -> {
+            story.build(Layout.HASH, "id");
+            for (int id = 0; id < FILES; id++) {
+                story.write(row(id, "live"), row(-1 - id, "deleted"));
+                long deleted = story.delete(-1 - id);
+                if (id == FILES / 2) {
+                    story.client.execute(new Settle(deleted, true));
+                }
+            }
+            script.accept(story, stores);
+        });
+    }
+
+    private static void tell(Schema schema, int dataStores, int uploadStores, BiConsumer<Story, FurtherStores> script) {
+        for (int seed = 1; seed <= 4; seed++) {
+            Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, SETTINGS);
+            cluster.makeNodesQuick();
+            FurtherStores stores = cluster.addStores(dataStores, uploadStores);
+            Story.tell(cluster, 2, story -> script.accept(story, stores));
+        }
+    }
+}
