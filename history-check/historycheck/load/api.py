@@ -140,5 +140,5 @@ def _decode(request: Json, response: http.client.HTTPResponse, content: bytes, c
             reply["rows"] = [[row.get(name) for name in columns] for row in reply["rows"]]
             reply.pop("columns", None)
         return reply
-    except ValueError:
+    except (ValueError, TypeError):
         return {"malformed": content[-300:].decode(errors="replace")}

@@ -11,9 +11,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds a read that needs more unsettled keys than a server may have, until settling has made room. */
 final class TailWait {
-    /** Enough for a takeover and a round after it. */
+    /** For each round. It is enough for a takeover too, and for workers that started with this server to find it. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
     /** Each holds one of the server's places, which other tables' reads need too. */
@@ -22,6 +23,7 @@ final class TailWait {
     private final Scheduler scheduler;
     private final TableSource source;
     private final long mostKeys;
+    private final long openedNanos;
     private final AtomicInteger waiting = new AtomicInteger();
 
     /** All reads share one request, which may outlast them. */
@@ -31,9 +33,10 @@ final class TailWait {
         this.scheduler = scheduler;
         this.source = source;
         this.mostKeys = mostKeys;
+        this.openedNanos = scheduler.nanoTime();
     }
 
-    /** The tail of the state that it returns is still too long if there is no worker, if too many wait, or if the time ran out. */
+    /** The tail of the state that it returns is still too long if there is no worker, if too many wait, or if settling is not getting on. */
     TableState forRoom(TableState first, long instant) {
         try {
             return waiting.incrementAndGet() > MOST_WAITING ? first : awaitRoom(first, instant);
@@ -45,14 +48,29 @@ final class TailWait {
     private TableState awaitRoom(TableState first, long instant) {
         long startNanos = scheduler.nanoTime();
         TableState state = first;
-        boolean hope = true;
-        while (hope && isTooLong(state, instant) && scheduler.since(startNanos).compareTo(PATIENCE) < 0) {
+        long advancedNanos = startNanos;
+        while (isTooLong(state, instant) && isWithin(PATIENCE, advancedNanos) && isWithin(LONGEST_WAIT, startNanos)) {
             CompletableFuture<Boolean> settled = ask(instant);
-            hope = !scheduler.awaitDone(settled, LOOK_INTERVAL)
-                    || (settled.state() == Future.State.SUCCESS && settled.resultNow());
-            state = source.fresh();
+            if (scheduler.awaitDone(settled, LOOK_INTERVAL)
+                    && !(settled.state() == Future.State.SUCCESS && settled.resultNow())) {
+                if (!isWithin(PATIENCE, openedNanos)) {
+                    return source.fresh();
+                }
+                scheduler.sleep(LOOK_INTERVAL);
+            }
+            TableState later = source.fresh();
+            if (later.tail().log().through() > state.tail().log().through()) {
+                advancedNanos = scheduler.nanoTime();
+            }
+            state = later;
+            // A read whose client has left gives up its place.
+            scheduler.betweenSteps();
         }
         return state;
+    }
+
+    private boolean isWithin(Duration time, long sinceNanos) {
+        return scheduler.since(sinceNanos).compareTo(time) < 0;
     }
 
     private boolean isTooLong(TableState state, long instant) {

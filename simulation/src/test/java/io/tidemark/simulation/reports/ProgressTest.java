@@ -53,6 +53,30 @@ class ProgressTest {
     }
 
     @Test
+    void afterEveryNodeWasKilledAReadWaitsForTheWorkersAndForAllRoundsOfTheBacklog() {
+        Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL.with(Map.of("settle_keys", "4")), story -> {
+            story.cluster.machines().stream()
+                    .filter(machine -> !story.cluster.servers().contains(machine))
+                    .forEach(Machine::crash);
+            IntStream.range(0, 4).forEach(commit -> story.write(rows(10 * commit, 10 * commit + 10)));
+            story.cluster.servers().forEach(Machine::crash);
+            story.cluster.servers().forEach(Machine::restart);
+            story.cluster
+                    .world()
+                    .after(Duration.ofSeconds(5), () -> story.cluster.machines().forEach(Machine::restart));
+            delayEach(story, Story.workerStores(".deaths"), Duration.ofSeconds(2));
+            long startNanos = story.client.process().nanoTime();
+
+            assertThat(story.client
+                            .read(null, ReadOptions.LATEST, Duration.ZERO)
+                            .rows())
+                    .hasSize(40);
+            assertThat(story.client.process().since(startNanos)).isGreaterThan(Duration.ofSeconds(12));
+            delaying = false;
+        });
+    }
+
+    @Test
     void onlySomeOfOneTablesReadsWaitForSettling() {
         Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL, story -> {
             Hold round = story.hold(WORKER_READS);
