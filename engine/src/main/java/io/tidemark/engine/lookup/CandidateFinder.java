@@ -95,7 +95,7 @@ final class CandidateFinder {
         search(steps.first(), debtLater.getOrDefault(false, List.of()), window);
         List<StoredRun> runs = steps.later();
         List<DataFile> debt = debtLater.getOrDefault(true, List.of());
-        if (!(runs.isEmpty() && debt.isEmpty()) && !hasLiveRow.getAsBoolean()) {
+        if (!(runs.isEmpty() && debt.isEmpty()) && !isSure(hasLiveRow)) {
             search(runs, List.of(), window);
             Optional<TidemarkException> unread = view.fanout().map(debt, file -> tryToScan(file, window)).stream()
                     .flatMap(Optional::stream)
@@ -103,6 +103,18 @@ final class CandidateFinder {
             if (unread.isPresent() && !hasLiveRow.getAsBoolean()) {
                 throw unread.get();
             }
+        }
+    }
+
+    /** The first step may have found only an old version, in a file whose store is away or lost. */
+    private boolean isSure(BooleanSupplier hasLiveRow) {
+        try {
+            return hasLiveRow.getAsBoolean();
+        } catch (StoreFault | MissingObjectException e) {
+            if (!view.readers().store().health().hasFurtherStores()) {
+                throw e;
+            }
+            return false;
         }
     }
 

@@ -58,7 +58,7 @@ class ProgressTest {
             story.cluster.machines().stream()
                     .filter(machine -> !story.cluster.servers().contains(machine))
                     .forEach(Machine::crash);
-            IntStream.range(0, 4).forEach(commit -> story.write(rows(10 * commit, 10 * commit + 10)));
+            IntStream.range(0, 6).forEach(commit -> story.write(rows(10 * commit, 10)));
             story.cluster.servers().forEach(Machine::crash);
             story.cluster.servers().forEach(Machine::restart);
             story.cluster
@@ -70,7 +70,7 @@ class ProgressTest {
             assertThat(story.client
                             .read(null, ReadOptions.LATEST, Duration.ZERO)
                             .rows())
-                    .hasSize(40);
+                    .hasSize(60);
             assertThat(story.client.process().since(startNanos)).isGreaterThan(Duration.ofSeconds(12));
             delaying = false;
         });
