@@ -143,16 +143,18 @@ public final class ClusterStore implements ObjectStore {
     public void keepRenewing() {
         tenancies.keepRenewing();
         if (health.hasFurtherStores()) {
-            watchRetirements();
+            watchFurtherStores();
         }
     }
 
-    private void watchRetirements() {
+    private void watchFurtherStores() {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
             if (!closed) {
-                watchRetirements();
+                watchFurtherStores();
                 // If it fails, a request reads for itself, and reports what it meets.
                 scheduler.start(retirements::renew);
+                // That has idle stores looked at.
+                health.troubles();
             }
         });
     }

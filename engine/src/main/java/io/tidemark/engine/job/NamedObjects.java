@@ -65,7 +65,8 @@ public final class NamedObjects {
         Stream<Slice> keys = state.tail().commits().values().stream()
                 .flatMap(commit -> commit.parts().stream())
                 .map(KeysRef::slice);
-        Stream<String> deletes = Stream.concat(keys.map(Slice::location), twinned(state)).flatMap(location -> Stream.of(location, Twins.of(location)));
+        Stream<String> deletes = Stream.concat(keys.map(Slice::location), twinned(state))
+                .flatMap(location -> Stream.of(location, Twins.of(location)));
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
         Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
@@ -77,9 +78,7 @@ public final class NamedObjects {
                         state.files()
                                 .with(FileTrait.WITH_STORED_SUMS)
                                 .flatMap(file -> Stream.ofNullable(file.source().storedSums()))),
-                Stream.concat(
-                        deletes,
-                        Stream.concat(entries.map(Slice::location), receipts)));
+                Stream.concat(deletes, Stream.concat(entries.map(Slice::location), receipts)));
     }
 
     /** What records deletes, and cannot be made again. Keys that have been moved may outlast their file at any time. */

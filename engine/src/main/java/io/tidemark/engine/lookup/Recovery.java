@@ -72,7 +72,7 @@ public final class Recovery {
                     source.reportDamagedRun(run.index().id(), location);
                 }
             }
-            if ((holdsKeysIn(state, location) || isDataFile(state, location))
+            if ((holdsKeysIn(state, location) || isDataFile(state, location) || wakesAFollower(state, location))
                     && !state.header().dropped()) {
                 source.reportDamagedRun(TableSource.NO_INDEX, location);
             }
@@ -91,6 +91,11 @@ public final class Recovery {
                 || state.tail().log().shards().stream()
                         .anyMatch(shard -> shard.slice().location().equals(location))
                 || holdsKeysIn(state, location);
+    }
+
+    /** A table that rests has no sequencer, which alone can read lost deletes from the source again. */
+    private static boolean wakesAFollower(TableState state, String location) {
+        return state.following() != null && holdsRowsIn(state, location);
     }
 
     private static boolean isDataFile(TableState state, String location) {

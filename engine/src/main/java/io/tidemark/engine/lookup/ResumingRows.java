@@ -45,9 +45,11 @@ final class ResumingRows extends Lookahead<Row> {
         Iterator<Row> rowsAfter(TableState state, PageToken place, ReadRoom room);
 
         /** Whether the next attempt can do without what this one has failed on. */
-default boolean avoidsFromNowOn(TidemarkException failure) { return false; }
+        default boolean avoidsFromNowOn(TidemarkException failure) {
+            return false;
+        }
 
-/** From now on it reads only what its state names. Returns whether its last rows came otherwise. */
+        /** From now on it reads only what its state names. Returns whether its last rows came otherwise. */
         default boolean givesUpShortcuts() {
             return false;
         }
@@ -200,8 +202,10 @@ default boolean avoidsFromNowOn(TidemarkException failure) { return false; }
                 startAgain(room.frugal());
             } catch (TidemarkException e) {
                 recovery.noteFailure(e);
-if (!query.avoidsFromNowOn(e)) { throw e; }
-startAgain(room.frugal());
+                if (!query.avoidsFromNowOn(e)) {
+                    throw e;
+                }
+                startAgain(room.frugal());
             }
         }
     }

@@ -32,7 +32,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -310,7 +309,7 @@ public final class TableReader {
         ReadTrace trace = new ReadTrace(options.explain());
         ResumingRows.Query query = new ResumingRows.Query() {
             private final Detour detour = new Detour(readers.store().health());
-private boolean mayStandIn = true;
+            private boolean mayStandIn = true;
             private boolean stoodIn;
 
             @Override
@@ -322,10 +321,22 @@ private boolean mayStandIn = true;
                 Index real = ready(view.state().index(question.index().id()));
                 Index searched = mayStandIn ? standIns.searched(view.state(), real) : real;
                 stoodIn = searched != real;
-                return rows(question, view, detour.around(view.state(), searched), detour, after, options.limit(), fetches, room, trace); }
+                return rows(
+                        question,
+                        view,
+                        detour.around(view.state(), searched),
+                        detour,
+                        after,
+                        options.limit(),
+                        fetches,
+                        room,
+                        trace);
+            }
 
-@Override
-public boolean avoidsFromNowOn(TidemarkException failure) { return detour.avoidsFromNowOn(failure); }
+            @Override
+            public boolean avoidsFromNowOn(TidemarkException failure) {
+                return detour.avoidsFromNowOn(failure);
+            }
 
             @Override
             public boolean givesUpShortcuts() {
@@ -422,7 +433,9 @@ public boolean avoidsFromNowOn(TidemarkException failure) { return detour.avoids
     private Iterator<Row> rows(
             Question question,
             TableView view,
-            Index searched, Detour detour, PageToken place,
+            Index searched,
+            Detour detour,
+            PageToken place,
             long limit,
             KeptFetches fetches,
             ReadRoom room,
@@ -552,7 +565,12 @@ public boolean avoidsFromNowOn(TidemarkException failure) { return detour.avoids
 
     private static CandidateFinder finder(TableView view, Question question, Detour detour, ReadTrace trace) {
         return new CandidateFinder(
-                view, detour.around(view.state(), ready(view.state().index(question.index().id()))), question.ranges(), question.files(), trace);
+                view,
+                detour.around(
+                        view.state(), ready(view.state().index(question.index().id()))),
+                question.ranges(),
+                question.files(),
+                trace);
     }
 
     private TableView wholeFiles(TableState state, long instant) {

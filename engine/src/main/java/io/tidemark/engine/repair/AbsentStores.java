@@ -6,7 +6,6 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
-import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.store.health.Standing;
 import io.tidemark.store.health.StoreHealth;

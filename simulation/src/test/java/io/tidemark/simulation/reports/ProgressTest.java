@@ -58,19 +58,19 @@ class ProgressTest {
             story.cluster.machines().stream()
                     .filter(machine -> !story.cluster.servers().contains(machine))
                     .forEach(Machine::crash);
-            IntStream.range(0, 6).forEach(commit -> story.write(rows(10 * commit, 10)));
+            IntStream.range(0, 6).forEach(commit -> story.write(rows(commit, 10)));
             story.cluster.servers().forEach(Machine::crash);
             story.cluster.servers().forEach(Machine::restart);
             story.cluster
                     .world()
                     .after(Duration.ofSeconds(5), () -> story.cluster.machines().forEach(Machine::restart));
-            delayEach(story, Story.workerStores(".deaths"), Duration.ofSeconds(2));
+            delayEach(story, call -> call.writes() && call.subject().contains(".deaths"), Duration.ofMillis(800));
             long startNanos = story.client.process().nanoTime();
 
             assertThat(story.client
                             .read(null, ReadOptions.LATEST, Duration.ZERO)
                             .rows())
-                    .hasSize(60);
+                    .hasSize(15);
             assertThat(story.client.process().since(startNanos)).isGreaterThan(Duration.ofSeconds(12));
             delaying = false;
         });

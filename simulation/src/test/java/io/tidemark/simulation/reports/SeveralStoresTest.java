@@ -24,7 +24,6 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ClusterStore;
-import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Retention;
@@ -137,7 +136,6 @@ class SeveralStoresTest {
             List<URI> lost = stores.addresses().subList(0, lostStores);
             Predicate<String> isLost = location -> lost.contains(stores.homeOf(location));
             withBothCopiesLost.addAndGet((int) NamedObjects.twinned(story.state())
-                    
                     .filter(location -> isLost.test(location) && isLost.test(Twins.of(location)))
                     .count());
             lost.forEach(store -> stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES));

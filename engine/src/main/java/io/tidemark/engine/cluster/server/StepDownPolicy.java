@@ -33,6 +33,9 @@ final class StepDownPolicy {
     /** Longer than the asker's memory, so that a store which comes back for all moves no table. */
     private static final Duration DOUBT_AFTER_A_BAD_PROBE = MEMORY.multipliedBy(2);
 
+    /** The same where nobody could ask meanwhile, since the list of servers was away too. */
+    private static final Duration DOUBT_AFTER_A_FAILURE = MEMORY.plusSeconds(3);
+
     /** Slowness that two servers meet within this time is the store's, or comes with the work. */
     private static final Duration SHARED_WITHIN = Duration.ofMinutes(5);
 
@@ -45,6 +48,7 @@ final class StepDownPolicy {
     private final StoreHealth health;
     private final Map<Integer, Long> badProbeNanos = new ConcurrentHashMap<>();
     private final Map<Integer, Long> complaintNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> failedNanos = new ConcurrentHashMap<>();
     private List<StoreTrouble> recent = List.of();
     private long ailedNanos;
     private int comparisonsLost;
@@ -64,6 +68,9 @@ final class StepDownPolicy {
         List<StoreTrouble> now = health.troubles();
         if (!now.isEmpty()) {
             recent = now;
+            now.stream()
+                    .filter(StoreTrouble::failing)
+                    .forEach(trouble -> failedNanos.put(trouble.store(), scheduler.nanoTime()));
             ailedNanos = scheduler.nanoTime();
         } else if (scheduler.since(ailedNanos).compareTo(MEMORY) > 0) {
             recent = List.of();
@@ -121,7 +128,9 @@ final class StepDownPolicy {
         return stores.stream().allMatch(this::isQuick)
                 && well
                 && host.candidacy().stands()
-                && stores.stream().noneMatch(store -> within(badProbeNanos, store, DOUBT_AFTER_A_BAD_PROBE));
+                && stores.stream()
+                        .noneMatch(store -> within(badProbeNanos, store, DOUBT_AFTER_A_BAD_PROBE)
+                                || within(failedNanos, store, DOUBT_AFTER_A_FAILURE));
     }
 
     /** One overloaded store of several is slow for whoever uses it most, so this server takes the same test as the others. */
