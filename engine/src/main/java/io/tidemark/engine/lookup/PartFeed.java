@@ -141,13 +141,15 @@ final class PartFeed {
                 boolean ofRecordKey = spec.encodesKeyOf(state.schema());
                 FileEntries entries = new FileEntries(ofRecordKey ? atHand : lasting, spec.terms(), spec.carried());
                 List<Shard> shards = part.entries().get(index.id());
-                if (shards == null) {
+                if (ofRecordKey && !spec.covering()) {
+                    ahead.parquet().prepareForFetches(file);
+                } else if (shards == null) {
                     if (spec.covering()) {
                         var unused = entries.keep(file);
                     }
                 } else if (!ofRecordKey) {
                     shards.forEach(shard -> lasting.runs().loadWhole(spec.layout(), shard));
-                } else if (spec.covering()) {
+                } else {
                     entries.keepFrom(file, shards);
                 }
             }

@@ -45,9 +45,13 @@ public final class ParquetFiles {
     /** Reading this much costs no more than the request for a footer does. */
     public static final int WHOLE_FILE_BYTES = 256 << 10;
 
+    private static final int MOST_BYTES_PREPARED = 1 << 20;
+
     private record FooterKey(ParquetSource origin) implements CacheKey {}
 
     private record SumsKey(ParquetSource origin) implements CacheKey {}
+
+    private record WholeKey(ParquetSource origin) implements CacheKey {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -219,12 +223,34 @@ public final class ParquetFiles {
             int[] ascendingPositions,
             ReadRoom room) {
         Footer known = cache.ifPresent(footerKey(source));
+        FileEnd whole =
+                known == null || source.size() > MOST_BYTES_PREPARED ? null : cache.ifPresent(new WholeKey(source));
+        if (known != null && whole != null) {
+            try {
+                return reader(source, known, whole, hasCheapSums(source)).fetch(columns, ascendingPositions, room);
+            } catch (DamagedObjectException damage) {
+                // The store's copy may have been mended since.
+            }
+        }
         if (mapLocation == null || (known != null && isOurs(known))) {
             return fetch(source, columns, ascendingPositions, room, Optional::empty);
         }
         try (ReadRoom loading = room.part()) {
             return fetch(source, columns, ascendingPositions, room, maps().begin(source, mapLocation, loading));
         }
+    }
+
+    /** Caches what fetches will need first: the footer, and all of a small file. */
+    public void prepareForFetches(ParquetSource source) {
+        if (source.size() > MOST_BYTES_PREPARED) {
+            footer(source);
+            return;
+        }
+        FileEnd whole = cache.get(
+                new WholeKey(source),
+                () -> new FileEnd(0, stored(source).read(0, source.size())),
+                all -> source.size());
+        footer(source, whole::copyFrom);
     }
 
     public StoredMaps maps() {
