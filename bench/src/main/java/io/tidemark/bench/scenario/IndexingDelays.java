@@ -8,7 +8,6 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,14 +46,13 @@ final class IndexingDelays implements AutoCloseable {
 
     private void read() {
         Map<String, TableState> states = new HashMap<>();
-        for (Iterator<Pending> each = pending.iterator(); each.hasNext(); ) {
-            Pending commit = each.next();
+        for (Pending commit : List.copyOf(pending)) {
             TableState state = states.computeIfAbsent(commit.tableId, this::stateOf);
             if (state.files().live().files() >= commit.files
                     && state.indexes().values().stream()
                             .noneMatch(index -> index.coverage().debt().contains(commit.files - 1L))) {
                 commit.samples.forEach(samples -> samples.add(commit.sinceNanos));
-                each.remove();
+                pending.remove(commit);
             }
         }
     }

@@ -37,7 +37,7 @@ public final class ManyTables {
 
     /**
      * @param cores of all nodes
-     * @param serverThreads the most that one had, looked at each second
+     * @param serverThreads the most that one had, looked at each second, or every third while one is dead
      * @param busyIndexedMs from a commit to a busy table until the index has its file
      * @param readMs a default read that follows a commit at once
      */
@@ -191,12 +191,17 @@ public final class ManyTables {
         UsageMeter meter = rig.meter();
         long start = System.nanoTime();
         LongSummaryStatistics threads = new LongSummaryStatistics();
-        LongSummaryStatistics requests = new LongSummaryStatistics();
+        long requests = 0;
+        double peak = 0;
         do {
+            long sampleStart = System.nanoTime();
             rig.scheduler().sleep(Duration.ofSeconds(1));
-            requests.accept(meter.read().storeRequests() + meter.catalogLoads() - requests.getSum());
+            long total = meter.read().storeRequests() + meter.catalogLoads();
+            peak = Math.max(peak, (total - requests) / Window.since(sampleStart).seconds());
+            requests = total;
             threads.accept(meter.mostServerThreads());
         } while (rig.scheduler().since(start).compareTo(length) < 0);
+        long peakPerSecond = Math.round(peak);
         Usage usage = meter.read();
         Window window = Window.since(start);
         return () -> new Phase(
@@ -204,7 +209,7 @@ public final class ManyTables {
                 threads.getMax(),
                 meter.catalogLoads() / window.seconds(),
                 usage.storeRequests() / window.seconds(),
-                requests.getMax(),
+                peakPerSecond,
                 busyIndexed.within(window),
                 anyIndexed.within(window),
                 reads.within(window));
