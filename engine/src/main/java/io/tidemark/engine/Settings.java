@@ -31,6 +31,7 @@ import java.util.Map;
  * @param idleMillis the least time with no request after which a table is idle
  * @param digestMillis how long a table has had no build before the sums of its new files are taken
  * @param pageFiles the files in a page of a table's list, up to the default. A table with under twice as many has no pages.
+ * @param receiptsPerRun how many receipts of request ids and uploads move to the store at once
  */
 public record Settings(
         long upkeepMillis,
@@ -53,7 +54,8 @@ public record Settings(
         long openTables,
         long idleMillis,
         long digestMillis,
-        long pageFiles) {
+        long pageFiles,
+        long receiptsPerRun) {
     private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
@@ -77,7 +79,8 @@ public record Settings(
             8,
             5000,
             10_000,
-            PackedFiles.MOST_FILES);
+            PackedFiles.MOST_FILES,
+            1 << 18);
 
     private static final ObjectMapper BY_NAME =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);

@@ -77,6 +77,7 @@ public final class Cleanup {
         List<String> scratch = builds.release(effort);
         List<String> incoming = voidAbandoned(retention, effort);
         term.lifetime().attempt("Archiving receipts", () -> new ReceiptArchiver(term).archiveIfDue(effort.patience()));
+        term.lifetime().attempt("Storing receipts", () -> new ReceiptArchiver(term).storeRequests(effort.patience()));
         Doomed unnamed = mark(term.confirmedState(), incoming, effort);
         return new Doomed(
                 unnamed.instant(),
@@ -101,8 +102,9 @@ public final class Cleanup {
                         .toList());
     }
 
-    private static Predicate<String> garbageAmong(TableState state, List<String> listed) {
-        Set<String> garbage = Set.copyOf(new Garbage(state).among(listed));
+    private Predicate<String> garbageAmong(TableState state, List<String> listed) {
+        Set<String> garbage =
+                Set.copyOf(Garbage.recalling(term.node(), state, listed).among(listed));
         String incoming = state.paths().incoming();
         return location -> garbage.contains(location)
                 || (location.startsWith(incoming) && AbandonedFiles.checksAUsedFile(location, state.ledger()));

@@ -1,19 +1,58 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.plan.PlanObjects;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.part.TablePaths;
+import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Which of a table's objects neither a state nor any later one can name. */
 public final class Garbage {
+    private static final Logger LOG = LoggerFactory.getLogger(Garbage.class);
+
     private final TableState state;
+    private final Ledger ledger;
     private final TablePaths paths;
 
+    /** It takes an upload whose receipt is on the store for one that may still commit. */
     public Garbage(TableState state) {
+        this(state, state.ledger());
+    }
+
+    /** Also knows which of the uploads among these locations have been committed. */
+    static Garbage recalling(NodeContext node, TableState state, List<String> locations) {
+        Ledger held = state.ledger();
+        List<String> doubted = locations.stream()
+                .filter(location -> !held.runsOfRecent().isEmpty()
+                        && state.paths()
+                                .uploadOf(location)
+                                .filter(upload -> upload.basis() < held.heldFrom())
+                                .isPresent())
+                .toList();
+        Set<String> named = NamedObjects.among(state, doubted);
+        List<String> names = doubted.stream()
+                .filter(location -> !named.contains(location))
+                .flatMap(location -> state.paths().uploadOf(location).stream())
+                .map(Ledger::nameOf)
+                .toList();
+        try {
+            return new Garbage(state, new PastRequests(node, state).knowing(names));
+        } catch (TidemarkException e) {
+            LOG.warn("Some uploads of table {} wait for a later round of cleanup. {}", state.name(), e.getMessage());
+            return new Garbage(state);
+        }
+    }
+
+    private Garbage(TableState state, Ledger ledger) {
+        this.ledger = ledger;
         this.state = state;
         this.paths = state.paths();
     }
@@ -48,7 +87,7 @@ public final class Garbage {
             return pin.getAsLong() <= state.instant() && !state.pinned(pin.getAsLong());
         }
         return paths.uploadOf(location)
-                .filter(upload -> !state.ledger().canStillCommit(upload))
+                .filter(upload -> !ledger.canStillCommit(upload))
                 .isPresent();
     }
 }

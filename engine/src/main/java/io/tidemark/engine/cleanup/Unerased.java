@@ -244,12 +244,13 @@ public record Unerased(NodeContext node, TableState state) {
 
     /** What the state names is accounted for by the state. */
     private Stream<Holder> unnamed(Predicate<String> named) {
-        Garbage garbage = new Garbage(state);
-        return Stream.of(state.paths().incoming(), state.paths().root())
+        List<String> unnamed = Stream.of(state.paths().incoming(), state.paths().root())
                 .flatMap(folder -> node.store().list(folder, Integer.MAX_VALUE).stream())
                 .map(ObjectInfo::location)
                 .filter(location -> !named.test(location))
-                .flatMap(location -> judge(location, garbage).stream());
+                .toList();
+        Garbage garbage = Garbage.recalling(node, state, unnamed);
+        return unnamed.stream().flatMap(location -> judge(location, garbage).stream());
     }
 
     private Optional<Holder> judge(String location, Garbage garbage) {

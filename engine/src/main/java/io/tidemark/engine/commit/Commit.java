@@ -7,6 +7,7 @@ import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.CommitRejected;
@@ -73,10 +74,12 @@ public record Commit(
     }
 
     /** Whether a copy that was sent at that instant must not commit, since its client may have heard otherwise since. */
-    public boolean isOvertaken(long sentAt, Ledger ledger) {
+    public boolean isOvertaken(long sentAt, PastRequests past) {
+        Ledger held = past.state().ledger();
+        Ledger ledger =
+                held.hasStoredSince(sentAt) ? past.knowing(List.of(Ledger.nameOfRejection(nameOfCopies()))) : held;
         return ledger.rejectedAfter(nameOfCopies(), sentAt)
-                && ledger.judge(new Ledger.Claim(requestId, List.of(), List.of()))
-                        .isEmpty();
+                && past.instantOf(requestId).isEmpty();
     }
 
     /** An empty commit stands in for one of files, so only parts can tell two requests of one id apart. */
@@ -103,9 +106,10 @@ public record Commit(
         Following.refuseWrite(term.state());
         Ledger.Claim idAlone = new Ledger.Claim(requestId, List.of(), List.of());
         // The table may have been dropped under a later sequencer, and another table may have its name.
-        OptionalLong first = term.state().ledger().judge(idAlone).isPresent()
-                ? term.confirmedState().ledger().judge(idAlone)
-                : OptionalLong.empty();
+        OptionalLong first =
+                new PastRequests(term.node(), term.state()).judge(idAlone).isPresent()
+                        ? confirmedPast(term).judge(idAlone)
+                        : OptionalLong.empty();
         if (first.isPresent()) {
             return first.getAsLong();
         }
@@ -130,10 +134,13 @@ public record Commit(
                         && term.state().ledger().judge(idAlone).isEmpty())) {
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
-            TableState judged = term.state();
-            new TakenFiles(term.node(), judged, term::confirmedState).judge(claim);
-            committed = loader.load()
-                    .withFilesJudgedIn(judged)
+            TableState judged = requireNew(term, claim);
+            Committed loaded = loader.load();
+            // Or else a load that takes longer than receipts stay in the state could never commit.
+            if (term.state().ledger().hasStoredSince(judged.instant())) {
+                judged = requireNew(term, claim);
+            }
+            committed = loaded.withFilesJudgedIn(judged)
                     .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
             return reject(term, schema, claim, copy, unusable);
@@ -149,12 +156,26 @@ public record Commit(
                 throw e;
             }
             // If only what this server uploaded for the commit has been voided, another try uploads it anew.
-            return term.confirmedState()
-                    .ledger()
+            return confirmedPast(term)
                     .judge(claim)
                     .orElseThrow(
                             () -> ErrorCode.UNAVAILABLE.error("Cleanup overtook the commit. Repeat the request.", e));
         }
+    }
+
+    /** Returns the state in which nothing of the claim was used up. */
+    private static TableState requireNew(Term term, Ledger.Claim claim) {
+        TableState judged = term.state();
+        if (new TakenFiles(term.node(), judged, term::confirmedState)
+                .judge(claim)
+                .isPresent()) {
+            throw ErrorCode.UNAVAILABLE.error("Another copy of the request has committed. Repeat the request.");
+        }
+        return judged;
+    }
+
+    private static PastRequests confirmedPast(Term term) {
+        return new PastRequests(term.node(), term.confirmedState());
     }
 
     /** Throws, unless another copy has committed. */
@@ -166,7 +187,7 @@ public record Commit(
             throw ErrorCode.UNAVAILABLE.error("The table's columns changed meanwhile. Repeat the request.");
         }
         // The objects may be gone because an earlier try committed them long ago. The ledger knows better.
-        OptionalLong first = confirmed.ledger().judge(claim);
+        OptionalLong first = new PastRequests(term.node(), confirmed).judge(claim);
         if (first.isPresent() || unusable.code() == ErrorCode.UNAVAILABLE) {
             return first.orElseThrow(() -> unusable);
         }
@@ -177,7 +198,7 @@ public record Commit(
                 term.record(new CommitRejected(nameOfCopies()));
             }
             if (copy.leave(true)) {
-                return term.confirmedState().ledger().judge(claim).orElseThrow(() -> unusable);
+                return confirmedPast(term).judge(claim).orElseThrow(() -> unusable);
             }
         }
         throw ErrorCode.UNAVAILABLE.error(

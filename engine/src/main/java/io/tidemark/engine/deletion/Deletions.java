@@ -5,6 +5,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.folding.Folding;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.timeline.change.DeletionBegun;
 import io.tidemark.timeline.log.Outcome;
@@ -12,6 +13,7 @@ import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -43,14 +45,16 @@ public final class Deletions {
     /** Returns the instant from which the rows are gone. */
     public long delete(Deletion deletion) {
         TableState judged = term.confirmedState();
-        new TakenFiles(term.node(), judged, term::confirmedState).judge(deletion.claim());
+        OptionalLong first = new TakenFiles(term.node(), judged, term::confirmedState).judge(deletion.claim());
+        if (first.isPresent()) {
+            return first.getAsLong();
+        }
         Outcome begun = term.record(new DeletionBegun(deletion, judged.instant()));
         if (begun.state().ledger().judge(deletion.claim()).isPresent()) {
             return begun.instant();
         }
         finish(begun.instant());
-        return term.state()
-                .ledger()
+        return new PastRequests(term.node(), term.state())
                 .judge(deletion.claim())
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("The deletion was given up. Repeat the request."));
     }

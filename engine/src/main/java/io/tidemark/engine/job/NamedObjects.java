@@ -10,7 +10,6 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
@@ -69,7 +68,8 @@ public final class NamedObjects {
                 .flatMap(location -> Stream.of(location, Twins.of(location)));
         Stream<Slice> entries =
                 state.indexes().values().stream().flatMap(NamedObjects::shards).map(Shard::slice);
-        Stream<String> receipts = state.ledger().runs().stream().map(ReceiptRun::location);
+        Stream<String> receipts =
+                state.ledger().everyRun().stream().flatMap(run -> Stream.of(run.location(), Twins.of(run.location())));
         return Stream.concat(
                 Stream.concat(
                         state.files()

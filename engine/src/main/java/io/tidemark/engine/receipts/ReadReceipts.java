@@ -10,7 +10,11 @@ import io.tidemark.timeline.state.ReceiptRun;
 public record ReadReceipts(ReceiptRun run) implements Task<Boolean> {
     @Override
     public Boolean run(NodeContext node) {
-        new RunOfReceipts(node, run).requireWhole();
+        if (run.location().endsWith(RunOfRequests.EXTENSION)) {
+            new RunOfRequests(node, run).requireWhole();
+        } else {
+            new RunOfReceipts(node, run).requireWhole();
+        }
         return true;
     }
 

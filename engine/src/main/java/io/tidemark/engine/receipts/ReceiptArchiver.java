@@ -7,9 +7,12 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.ReceiptsArchived;
+import io.tidemark.timeline.change.RequestsStored;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Receipt;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.TableState;
@@ -28,13 +31,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves the receipts of files that are older than any remembered request from the state to runs on the store.
+ * Moves the receipts of files that are older than any remembered request from the state to runs on the store, and those of
+ * requests once there are many.
  *
  * @param batch how many move at once. Fewer stay.
  */
 public record ReceiptArchiver(Term term, int batch) {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptArchiver.class);
     private static final int BATCH = 1 << 15;
+    private static final int MOST_REQUESTS_IN_A_RUN = 1 << 20;
     /** About 1 GB, so that a merge holds up a round of cleanup for no more than a minute or so. */
     private static final long LARGEST_RUN = 1L << 26;
 
@@ -66,6 +71,37 @@ public record ReceiptArchiver(Term term, int batch) {
         for (List<ReceiptKey> keys : Groups.ofSize(movable, batch)) {
             if (keys.size() == batch) {
                 archive(keys, state.ledger().voidBefore(), patience);
+            }
+        }
+    }
+
+    /** Moves the receipts of requests, oldest first, until fewer than a run and a quarter are left. */
+    public void storeRequests(Duration patience) {
+        int size = Math.clamp(term.settings().receiptsPerRun(), 1, MOST_REQUESTS_IN_A_RUN);
+        if (term.state().header().level() < Receipt.FEATURE_LEVEL
+                || term.state().ledger().recent().size() <= size) {
+            return;
+        }
+        long[] instants = term.state()
+                .ledger()
+                .held()
+                .mapToLong(Receipt::instant)
+                .sorted()
+                .toArray();
+        for (int end = size; end + size / 4 < instants.length; end += size) {
+            long before = instants[end - 1] + 1;
+            try (Job job = Job.pinned(term, Pin.Kind.CLEAN, patience)) {
+                Ledger ledger = job.snapshot().ledger();
+                List<Receipt> oldest = ledger.held()
+                        .filter(receipt -> receipt.instant() < before)
+                        .toList();
+                if (!oldest.isEmpty()) {
+                    String location = job.output()
+                            .names(term.node(), RunOfRequests.EXTENSION)
+                            .get();
+                    ReceiptRun run = RunOfRequests.write(term.node(), location, oldest, before);
+                    job.await(job.record(new RequestsStored(job.pin(), ledger.heldFrom(), run)));
+                }
             }
         }
     }

@@ -10,6 +10,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -29,9 +30,10 @@ public record TakenFiles(NodeContext node, TableState state, Supplier<TableState
                 .toList();
     }
 
-    /** Throws as the ledger would if it still had every receipt. */
-    public void judge(Ledger.Claim claim) {
-        if (state.ledger().judge(claim).isEmpty()) {
+    /** As the ledger would if it still had every receipt. */
+    public OptionalLong judge(Ledger.Claim claim) {
+        OptionalLong first = new PastRequests(node, state).judge(claim);
+        if (first.isEmpty()) {
             archived(claim.files()).entrySet().stream()
                     .min(Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
                     .ifPresent(oldest -> {
@@ -40,6 +42,7 @@ public record TakenFiles(NodeContext node, TableState state, Supplier<TableState
                                 : Ledger.used("File " + oldest.getKey(), oldest.getValue());
                     });
         }
+        return first;
     }
 
     /** As {@link Ledger#tookAt}. */
@@ -50,7 +53,9 @@ public record TakenFiles(NodeContext node, TableState state, Supplier<TableState
         List<String> others = claim.files().stream()
                 .filter(file -> archived.getOrDefault(file, 0L) != instant)
                 .toList();
-        return state.ledger().tookAt(new Ledger.Claim(claim.requestId(), claim.uploads(), others), instant);
+        return new PastRequests(node, state)
+                .knowing(claim.recentNames())
+                .tookAt(new Ledger.Claim(claim.requestId(), claim.uploads(), others), instant);
     }
 
     /** Those that a run has, each with the latest instant at which it may have been taken. */

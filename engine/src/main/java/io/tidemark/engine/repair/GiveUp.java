@@ -24,7 +24,7 @@ public record GiveUp(Term term, boolean vouched) {
     public void of(List<String> names) {
         TableState state = term.confirmedState();
         Map<String, ReadLiveness> ofDeletes = new LivenessObjects(state).reads();
-        List<ReceiptRun> archive = state.ledger().runs();
+        List<ReceiptRun> archive = state.ledger().everyRun();
         Set<String> locations = new FileNames(term.node().store())
                 .locationsOf(
                         names,

@@ -8,6 +8,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.receipts.RunOfReceipts;
+import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.ReceiptsArchived;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Pin;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 public record LostReceipts(Term term) {
     public void requireNone() {
         TableState state = term.confirmedState();
-        List<String> problems = state.ledger().runs().stream()
+        List<String> problems = state.ledger().everyRun().stream()
                 .flatMap(run -> term
                         .readFaults()
                         .damageIn(
@@ -33,16 +34,16 @@ public record LostReceipts(Term term) {
                                 Set.of(run.location()),
                                 ReadFaults.Patience.OF_UPKEEP,
                                 () -> new ReadReceipts(run).run(term.node()))
-                        .filter(_ -> term.confirmedState().ledger().runs().contains(run))
+                        .filter(_ -> term.confirmedState().ledger().everyRun().contains(run))
                         .stream())
                 .map(DamagedObjectException::getMessage)
                 .toList();
         if (!problems.isEmpty()) {
             throw UnreadableFiles.report(
                     problems,
-                    "Each such object tells which files were committed long ago, and new files are refused without it."
+                    "Each such object tells which files or requests were committed, and new ones are refused without it."
                             + " Restore it, or give it up with `--give-up OBJECT`. A file that compaction has replaced"
-                            + " may then be IMPORTED A SECOND TIME.");
+                            + " may then be IMPORTED A SECOND TIME, and so may a request of the last day that is repeated with new parts.");
         }
     }
 
@@ -50,6 +51,10 @@ public record LostReceipts(Term term) {
         term.state().ledger().runs().stream()
                 .filter(run -> proof.covers(run.location()))
                 .forEach(this::replace);
+        // As if their time were up, so that the uploads which they name cannot commit again.
+        term.state().ledger().runsOfRecent().stream()
+                .filter(run -> proof.covers(run.location()))
+                .forEach(run -> term.record(new Cleaned(0, run.before(), List.of(), List.of())));
     }
 
     /** The new run has every file that is still known to have been committed. */

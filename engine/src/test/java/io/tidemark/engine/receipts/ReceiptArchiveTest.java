@@ -26,9 +26,12 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
+import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.change.PinEnded;
@@ -37,6 +40,8 @@ import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Receipt;
+import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
@@ -44,7 +49,11 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +75,7 @@ class ReceiptArchiveTest {
             new ReadCache(scheduler, 0),
             (url, message, timeout) -> this.server.handle(message),
             new SimpleMeterRegistry(),
-            Settings.DEFAULT);
+            Settings.DEFAULT.with(Map.of("receipts_per_run", "8")));
     private final ImportPolicy policy = new ImportPolicy(List.of(URI.create("s3://lake/")), List.of());
     private final Server server = new Server(node, "server", policy);
     private final Worker worker = new Worker(node, "worker", 2);
@@ -176,6 +185,66 @@ class ReceiptArchiveTest {
         assertThatThrownBy(() -> commit("again", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
         commit("new", NEW_FILE);
         assertThat(table().files().live().files()).isEqualTo(2);
+    }
+
+    @Test
+    void commitsWaitOnlyIfBothCopiesOfARunOfRequestsAreLostAndUntilItIsGivenUp() {
+        commit("first", FILE);
+        IntStream.range(0, 12).forEach(i -> record(new CommitRejected("other " + i)));
+        server.execute("t", new Clean(null, false));
+        String lost = table().ledger().runsOfRecent().getFirst().location();
+
+        store.delete(List.of(lost));
+        commit("first", NEW_FILE);
+        assertThat(table().files().live().files()).isOne();
+
+        store.delete(List.of(Twins.of(lost)));
+        assertThatThrownBy(() -> new PastRequests(node, table()).instantOf("new"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThatThrownBy(() -> server.execute("t", new Repair(List.of(), false, false)))
+                .hasMessageContainingAll(lost, "--give-up");
+        server.execute("t", new Repair(List.of(lost), false, false));
+
+        assertThatThrownBy(() -> commit("first", FILE)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+        commit("new", NEW_FILE);
+        assertThat(table().files().live().files()).isEqualTo(2);
+    }
+
+    @Test
+    void storedRequestsTakeFourBytesEachAndANewOneAsksTheStoreNothing() {
+        CountingStore counted = new CountingStore(store);
+        NodeContext cached = new NodeContext(
+                scheduler,
+                counted,
+                new ReadCache(scheduler, 1 << 30),
+                node.transport(),
+                node.metrics(),
+                Settings.DEFAULT);
+        int perRun = (int) Settings.DEFAULT.receiptsPerRun();
+        Ledger ledger = table().ledger();
+        for (int instant = 1; instant <= 4 * perRun + perRun / 2; instant++) {
+            ledger = ledger.plus(new Ledger.Claim("r" + instant, List.of(), List.of()), instant);
+            if (instant % perRun == 0) {
+                ledger = ledger.storing(RunOfRequests.write(
+                        cached, instant + ".requests", ledger.held().toList(), instant + 1L));
+            }
+        }
+        List<RunOfRequests> runs = ledger.runsOfRecent().stream()
+                .map(run -> new RunOfRequests(cached, run))
+                .toList();
+        Function<String, List<Long>> find = id -> runs.stream()
+                .flatMap(run -> run.among(Set.of(ReceiptKey.of("request " + id))).stream())
+                .map(Receipt::instant)
+                .toList();
+
+        assertThat(LongStream.iterate(1, instant -> instant <= 4L * perRun, instant -> instant + 997))
+                .allMatch(instant -> find.apply("r" + instant).equals(List.of(instant)));
+        assertThat(ledger.recent().size()).isLessThan(perRun);
+        assertThat(cached.cache().usedBytes()).isBetween(16L * perRun, 17L * perRun);
+        var requests = counted.counts();
+        assertThat(IntStream.range(0, 10_000))
+                .allMatch(i -> find.apply("new" + i).isEmpty());
+        assertThat(counted.counts()).isEqualTo(requests);
     }
 
     @Test

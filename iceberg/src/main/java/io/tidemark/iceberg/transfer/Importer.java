@@ -17,6 +17,7 @@ import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
@@ -29,7 +30,6 @@ import io.tidemark.iceberg.write.TableHeaders;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.HeaderNote;
-import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -73,7 +73,7 @@ public final class Importer {
                 throw e;
             }
             return server.findTable(request.table()).stream()
-                    .flatMapToLong(table -> table.ledger().judge(new Ledger.Claim(id, List.of(), List.of())).stream())
+                    .flatMapToLong(table -> new PastRequests(context, table).instantOf(id).stream())
                     .mapToObj(first -> new ReportedCommit.Report(first, true))
                     .findAny()
                     .orElseThrow(() -> e);

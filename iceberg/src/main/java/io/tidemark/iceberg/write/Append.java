@@ -7,6 +7,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.imports.PathValues;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
@@ -19,7 +20,6 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.change.SnapshotTerms;
-import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableHeader;
@@ -82,10 +82,8 @@ final class Append {
         return snapshots.getLast();
     }
 
-    boolean committedIn(TableState state) {
-        return state.ledger()
-                .judge(new Ledger.Claim(requestId(), List.of(), List.of()))
-                .isPresent();
+    boolean committedIn(NodeContext node, TableState state) {
+        return new PastRequests(node, state).instantOf(requestId()).isPresent();
     }
 
     /** A client numbers its snapshot after the latest that it has seen, so no copy of the request committed before that instant. */

@@ -159,7 +159,7 @@ public final class TableCommitter {
     private void update(TableState state, Updates updates, List<UpdateRequirement> requirements, Sender sender) {
         // An append's branch is judged at the commit's own instant, and a repeated one is not judged again.
         Append append = updates.snapshots.isEmpty() ? null : new Append(updates.snapshots);
-        if (append != null && append.committedIn(state)) {
+        if (append != null && append.committedIn(context, state)) {
             return;
         }
         checkRequirements(
@@ -200,7 +200,7 @@ public final class TableCommitter {
         } catch (TidemarkException e) {
             // The first copy of a repeated request takes the manifests with it, and later the files.
             TableState now = server.table(state.name());
-            if (now.id().equals(state.id()) && append.committedIn(now)) {
+            if (now.id().equals(state.id()) && append.committedIn(context, now)) {
                 return;
             }
             // Its client deletes the files after a refusal, so no other copy may commit them.

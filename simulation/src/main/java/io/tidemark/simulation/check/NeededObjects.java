@@ -48,6 +48,7 @@ final class NeededObjects {
                 .forEach(run -> run.shards()
                         .forEach(shard -> needWithTwin.accept(shard.slice().location())));
         state.ledger().runs().forEach(receipts -> needed.add(receipts.location()));
+        state.ledger().runsOfRecent().forEach(receipts -> needWithTwin.accept(receipts.location()));
         Consumer<Shard> need = shard -> needed.add(shard.slice().location());
         for (Index index : state.indexes().values()) {
             index.coverage()

@@ -22,6 +22,7 @@ import io.tidemark.timeline.change.MergeAdvanced;
 import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.change.PieceSorted;
 import io.tidemark.timeline.change.RangeMerged;
+import io.tidemark.timeline.change.RequestsStored;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.RunsMerged;
@@ -125,6 +126,7 @@ final class RecordPaths {
                                     .anyMatch(index -> index.coverage().debt().contains(file)),
                             RarePath.DEBT_EXPIRED);
                 });
+            case RequestsStored _ -> world.reach(RarePath.REQUESTS_STORED);
             case TableDropped _ -> world.reach(RarePath.TABLE_DROPPED);
             default -> {}
         }

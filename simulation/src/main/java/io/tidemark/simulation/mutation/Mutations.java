@@ -226,8 +226,8 @@ final class Mutations {
                     "Delete uploads that are older than the horizon",
                     new Edit(
                             "Garbage",
-                            "!state.ledger().canStillCommit(upload)",
-                            "!state.ledger().canStillCommit(upload) || upload.basis() < state.horizon()")));
+                            "!ledger.canStillCommit(upload)",
+                            "!ledger.canStillCommit(upload) || upload.basis() < state.horizon()")));
 
     private static final List<Mutation> NEIGHBOURS = List.of(
             new Mutation(

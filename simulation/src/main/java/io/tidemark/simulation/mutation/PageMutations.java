@@ -32,6 +32,27 @@ final class PageMutations {
                             new Edit("StagedParts", "if (receipts != null) {", "if (false) {"))
                     .after(new Edit("StagedCommit", "MOST_PAGES_OF_RECEIPTS = 4", "MOST_PAGES_OF_RECEIPTS = 0")),
             new Mutation(
+                    "stored-requests",
+                    "A repeated request finds its receipt in the runs on the store",
+                    "Ask only the state",
+                    new Edit(
+                            "PastRequests",
+                            "return knowing(claim.recentNames()).judge(claim);",
+                            "return state.ledger().judge(claim);")),
+            new Mutation(
+                    "stored-requests-read-back",
+                    "Receipts of requests leave the state only once their run has been read back",
+                    "Believe the puts",
+                    new Edit(
+                            "RunOfRequests",
+                            "List.of(location, Twins.of(location)).forEach(written::requireWhole);",
+                            "")),
+            new Mutation(
+                    "stored-while-loading",
+                    "A commit is judged again if receipts have moved to the store since",
+                    "Go by the first judgment",
+                    new Edit("Ledger", "!runsOfRecent().isEmpty() && heldFrom() > judgedAt + 1", "false")),
+            new Mutation(
                     "page-twin",
                     "A page's twin stands in for it",
                     "Read only the page",

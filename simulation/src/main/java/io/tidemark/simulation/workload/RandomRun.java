@@ -80,6 +80,7 @@ public final class RandomRun {
         values.put("bounds_files", dice.among("2", "8"));
         values.put("spread_pages", dice.among("1", "4", "64"));
         values.put("page_files", dice.among("1", "2", "4", "2048"));
+        values.put("receipts_per_run", dice.among("3", "8", "100000"));
         values.put("idle_millis", "100");
         return Settings.DEFAULT.with(values);
     }
@@ -169,7 +170,8 @@ public final class RandomRun {
     }
 
     private static boolean holdsMovedKeysOrReceipts(String location) {
-        return location.contains("/work/") && (location.endsWith(".keys") || location.endsWith(".receipts"));
+        return location.contains("/work/")
+                && (location.endsWith(".keys") || location.endsWith(".receipts") || location.contains(".requests"));
     }
 
     /** A stale answer lasts only moments, so some users do nothing but ask one server for the latest instant. */

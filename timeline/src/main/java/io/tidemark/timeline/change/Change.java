@@ -33,6 +33,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = Compacted.class, name = "compacted"),
     @JsonSubTypes.Type(value = Cleaned.class, name = "cleaned"),
     @JsonSubTypes.Type(value = ReceiptsArchived.class, name = "receipts-archived"),
+    @JsonSubTypes.Type(value = RequestsStored.class, name = "requests-stored"),
     @JsonSubTypes.Type(value = FilesAccepted.class, name = "files-accepted"),
     @JsonSubTypes.Type(value = FilesPacked.class, name = "files-packed"),
     @JsonSubTypes.Type(value = FilesStaged.class, name = "files-staged"),

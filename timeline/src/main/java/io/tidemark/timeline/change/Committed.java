@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstImport the files go into a keyed table that was never written, so they carry no keys
  * @param vectors by part: the rows that are already deleted in files imported from an Iceberg table
  * @param registers its files from outside the store are a writer's, and not an import
- * @param filesJudgedAt an instant at which neither the state nor its archive had a receipt of one of its files
+ * @param filesJudgedAt an instant at which neither the state nor its archive had a receipt of the request or its files, or 0 for an id that cannot have one
  * @param staged its files, if its parts have only their keys
  */
 public record Committed(
@@ -82,9 +82,7 @@ public record Committed(
     }
 
     public Committed withFilesJudgedIn(TableState state) {
-        return claim.files().isEmpty()
-                ? this
-                : new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant(), staged);
+        return new Committed(claim, parts, firstImport, vectors, terms, registers, state.instant(), staged);
     }
 
     /** The same commit, without what has been staged. */
@@ -147,6 +145,9 @@ public record Committed(
 
     @Override
     public Verdict decide(TableState state) {
+        if (filesJudgedAt > 0) {
+            state.ledger().requireNoneStoredSince(filesJudgedAt);
+        }
         OptionalLong first = state.ledger().judge(claim);
         if (first.isPresent()) {
             return new Verdict.AlreadyDone(first.getAsLong());

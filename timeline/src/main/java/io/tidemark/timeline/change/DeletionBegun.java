@@ -15,6 +15,7 @@ public record DeletionBegun(Deletion deletion, long receiptsJudgedAt) implements
     @Override
     public Verdict decide(TableState state) {
         Following.refuseWrite(state);
+        state.ledger().requireNoneStoredSince(receiptsJudgedAt);
         OptionalLong first = state.ledger().judge(deletion.claim());
         if (first.isPresent()) {
             return new Verdict.AlreadyDone(first.getAsLong());

@@ -22,6 +22,7 @@ import org.pcollections.TreePMap;
  * @param marks a few instants with their times, from which cleanup picks the next {@code voidBefore}
  * @param writers none if absent
  * @param archive receipts on the store, of which no method here knows. A commit must ask for them before the lock.
+ * @param recentRuns the older part of {@code recent}, on the store too. Each run has all from the end of the one before it.
  */
 public record Ledger(
         Receipts recent,
@@ -29,7 +30,8 @@ public record Ledger(
         long voidBefore,
         TreePMap<Long, Long> marks,
         Writers writers,
-        @Since(ReceiptRun.FEATURE_LEVEL) @Nullable List<ReceiptRun> archive) {
+        @Since(ReceiptRun.FEATURE_LEVEL) @Nullable List<ReceiptRun> archive,
+        @Since(Receipt.FEATURE_LEVEL) @Nullable List<ReceiptRun> recentRuns) {
     private static final int MAX_REQUEST_ID_LENGTH = 1024;
 
     static final Ledger EMPTY = new Ledger(Receipts.EMPTY, Receipts.EMPTY, 0, TreePMap.empty(), Writers.NONE);
@@ -39,7 +41,7 @@ public record Ledger(
     }
 
     public Ledger(Receipts recent, Receipts takenIn, long voidBefore, TreePMap<Long, Long> marks, Writers writers) {
-        this(recent, takenIn, voidBefore, marks, writers, null);
+        this(recent, takenIn, voidBefore, marks, writers, null, null);
     }
 
     /** What a commit uses up. */
@@ -47,6 +49,20 @@ public record Ledger(
         public Claim {
             files = HashedNames.of(files);
         }
+
+        public List<String> recentNames() {
+            return Stream.concat(
+                            Stream.of("request " + requestId), uploads.stream().map(Ledger::nameOf))
+                    .toList();
+        }
+    }
+
+    public static String nameOf(UploadName upload) {
+        return "upload " + upload;
+    }
+
+    public static String nameOfRejection(String request) {
+        return "rejected " + request;
     }
 
     public static void checkRequestId(String requestId) {
@@ -62,7 +78,7 @@ public record Ledger(
 
     /** Returns the instant of the request's first commit, or nothing if it may commit now. Throws if it never may. */
     public OptionalLong judge(Claim claim) {
-        OptionalLong first = recent.find("request " + claim.requestId(), voidBefore);
+        OptionalLong first = recent.find("request " + claim.requestId(), heldFrom());
         if (first.isPresent()) {
             return first;
         }
@@ -79,7 +95,7 @@ public record Ledger(
             }
         }
         for (UploadName upload : claim.uploads()) {
-            recent.find("upload " + upload, voidBefore).ifPresent(instant -> {
+            recent.find(nameOf(upload), heldFrom()).ifPresent(instant -> {
                 throw used("Part " + upload, instant);
             });
         }
@@ -95,13 +111,13 @@ public record Ledger(
     public boolean tookAt(Claim claim, long instant) {
         OptionalLong then = OptionalLong.of(instant);
         return claim.uploads().stream()
-                        .allMatch(upload -> recent.find("upload " + upload, 0).equals(then))
+                        .allMatch(upload -> recent.find(nameOf(upload), 0).equals(then))
                 && claim.files().stream().allMatch(file -> takenIn.find(file, 0).equals(then));
     }
 
     public boolean canStillCommit(UploadName upload) {
         return upload.basis() >= voidBefore
-                && recent.find("upload " + upload, voidBefore).isEmpty();
+                && recent.find(nameOf(upload), heldFrom()).isEmpty();
     }
 
     public boolean canStillCommit(String file) {
@@ -113,30 +129,73 @@ public record Ledger(
         for (String file : files) {
             used = canStillCommit(file) ? used.plus(file, instant, 0) : used;
         }
-        return new Ledger(recent, used, voidBefore, marks, writers, archive);
+        return new Ledger(recent, used, voidBefore, marks, writers, archive, recentRuns);
     }
 
     public Ledger plus(Claim claim, long instant) {
-        Receipts names = recent.plus("request " + claim.requestId(), instant, voidBefore);
-        for (UploadName upload : claim.uploads()) {
-            names = names.plus("upload " + upload, instant, voidBefore);
-        }
+        Receipts names = recent.plusAll(HashedNames.of(claim.recentNames()), instant, heldFrom());
         Receipts files = takenIn.plusAll(HashedNames.of(claim.files()), instant, 0);
-        return new Ledger(names, files, voidBefore, marks, writers, archive);
+        return new Ledger(names, files, voidBefore, marks, writers, archive, recentRuns);
     }
 
     public Ledger rejecting(String request, long instant) {
-        Receipts names = recent.plus("rejected " + request, instant, voidBefore);
-        return new Ledger(names, takenIn, voidBefore, marks, writers, archive);
+        Receipts names = recent.plus(nameOfRejection(request), instant, heldFrom());
+        return new Ledger(names, takenIn, voidBefore, marks, writers, archive, recentRuns);
     }
 
     public boolean rejectedAfter(String request, long instant) {
-        return recent.find("rejected " + request, Math.max(voidBefore, instant + 1))
+        return recent.find(nameOfRejection(request), Math.max(voidBefore, instant + 1))
                 .isPresent();
     }
 
     public List<ReceiptRun> runs() {
         return Objects.requireNonNullElse(archive, List.of());
+    }
+
+    /** Oldest first. */
+    public List<ReceiptRun> runsOfRecent() {
+        return Objects.requireNonNullElse(recentRuns, List.of());
+    }
+
+    public List<ReceiptRun> everyRun() {
+        return Stream.concat(runs().stream(), runsOfRecent().stream()).toList();
+    }
+
+    /** The first instant whose recent receipts are held here. Each bucket sheds earlier ones when it is next written. */
+    public long heldFrom() {
+        return runsOfRecent().isEmpty() ? voidBefore : runsOfRecent().getLast().before();
+    }
+
+    public Stream<Receipt> held() {
+        long first = heldFrom();
+        return recent.all().filter(receipt -> receipt.instant() >= first);
+    }
+
+    public Ledger storing(ReceiptRun run) {
+        return new Ledger(
+                recent,
+                takenIn,
+                voidBefore,
+                marks,
+                writers,
+                archive,
+                Stream.concat(runsOfRecent().stream(), Stream.of(run)).toList());
+    }
+
+    /** A ledger for questions about the names that were looked for in the runs. */
+    public Ledger recalling(Stream<Receipt> found) {
+        return new Ledger(recent.plusAll(found), takenIn, voidBefore, marks, writers, archive, null);
+    }
+
+    /** Whether a request that asked the runs as they were at that instant may have missed a receipt. */
+    public boolean hasStoredSince(long judgedAt) {
+        return !runsOfRecent().isEmpty() && heldFrom() > judgedAt + 1;
+    }
+
+    public void requireNoneStoredSince(long judgedAt) {
+        if (hasStoredSince(judgedAt)) {
+            throw ErrorCode.UNAVAILABLE.error("Cleanup overtook the request. Repeat it.");
+        }
     }
 
     /** For a request that asked the archive as it was at that instant. */
@@ -158,16 +217,18 @@ public record Ledger(
     public Ledger archiving(List<ReceiptKey> moved, List<ReceiptRun> replaced, ReceiptRun run) {
         List<ReceiptRun> runs = Stream.concat(runs().stream().filter(old -> !replaced.contains(old)), Stream.of(run))
                 .toList();
-        return new Ledger(recent, OldReceipts.without(takenIn, moved), voidBefore, marks, writers, runs);
+        return new Ledger(recent, OldReceipts.without(takenIn, moved), voidBefore, marks, writers, runs, recentRuns);
     }
 
     public Ledger withLastOf(String writer, Snapshot snapshot) {
-        return new Ledger(recent, takenIn, voidBefore, marks, writers.plus(writer, snapshot), archive);
+        return new Ledger(recent, takenIn, voidBefore, marks, writers.plus(writer, snapshot), archive, recentRuns);
     }
 
     public Ledger marked(long instant, long timeMillis, long spacingMillis) {
         boolean due = marks.isEmpty() || Math.abs(timeMillis - marks.lastEntry().getValue()) >= spacingMillis;
-        return due ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis), writers, archive) : this;
+        return due
+                ? new Ledger(recent, takenIn, voidBefore, marks.plus(instant, timeMillis), writers, archive, recentRuns)
+                : this;
     }
 
     public Optional<Stamp> lastMarkBy(long timeMillis) {
@@ -178,9 +239,18 @@ public record Ledger(
     }
 
     public Ledger voidedBefore(long instant) {
+        List<ReceiptRun> kept =
+                runsOfRecent().stream().filter(run -> run.before() > instant).toList();
         return instant <= voidBefore
                 ? this
-                : new Ledger(recent, takenIn, instant, marks.tailMap(instant, false), writers, archive);
+                : new Ledger(
+                        recent,
+                        takenIn,
+                        instant,
+                        marks.tailMap(instant, false),
+                        writers,
+                        archive,
+                        kept.isEmpty() ? null : kept);
     }
 
     public static TidemarkException tooOld(Claim claim, String what) {

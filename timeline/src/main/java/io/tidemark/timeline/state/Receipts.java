@@ -4,9 +4,12 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -97,6 +100,28 @@ public record Receipts(TreePMap<Integer, long[]> buckets) {
             grown = grown.plus(number, bucket);
         }
         return new Receipts(grown);
+    }
+
+    Stream<Receipt> all() {
+        return buckets.entrySet().stream().flatMap(bucket -> {
+            long[] own = bucket.getValue();
+            return IntStream.iterate(0, i -> i < own.length, i -> i + STRIDE)
+                    .mapToObj(i -> new Receipt(new ReceiptKey(bucket.getKey(), own[i], own[i + 1]), own[i + 2]));
+        });
+    }
+
+    /** The result is not in the order of instants, so it can forget nothing. */
+    Receipts plusAll(Stream<Receipt> more) {
+        Map<Integer, long[]> grown = new HashMap<>();
+        more.forEach(receipt -> grown.compute(receipt.key().bucket(), (number, known) -> {
+            long[] old = known == null ? bucket(number) : known;
+            long[] bucket = Arrays.copyOf(old, old.length + STRIDE);
+            bucket[old.length] = receipt.key().high();
+            bucket[old.length + 1] = receipt.key().low();
+            bucket[old.length + 2] = receipt.instant();
+            return bucket;
+        }));
+        return new Receipts(buckets.plusAll(grown));
     }
 
     private long[] bucket(int number) {

@@ -2,12 +2,14 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.CountRejections;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReportedCommit;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ final class CommandAttempts<R> {
     }
 
     private final SequencerRequest<R> command;
+    private final NodeContext node;
     private final Timeline timeline;
     private final Caller caller;
     private final long sentAt;
@@ -31,7 +34,13 @@ final class CommandAttempts<R> {
     private CommitCopies.Awaited awaited = new CommitCopies.Awaited(0, 0);
 
     /** @param atArrival null if the server has not looked yet */
-    CommandAttempts(SequencerRequest<R> command, @Nullable TableState atArrival, Timeline timeline, Caller caller) {
+    CommandAttempts(
+            NodeContext node,
+            SequencerRequest<R> command,
+            @Nullable TableState atArrival,
+            Timeline timeline,
+            Caller caller) {
+        this.node = node;
         this.command = command;
         this.atArrival = atArrival;
         this.timeline = timeline;
@@ -66,8 +75,8 @@ final class CommandAttempts<R> {
             awaited = new CommitCopies.Awaited(epoch, 0);
         }
         // A proxy may keep the connection open long after its client has repeated the request elsewhere.
-        outOfDate |= commit.isOvertaken(sentAt, known.ledger())
-                || (commit.isOvertaken(0, known.ledger()) && !caller.waiting());
+        PastRequests past = new PastRequests(node, known);
+        outOfDate |= commit.isOvertaken(sentAt, past) || (commit.isOvertaken(0, past) && !caller.waiting());
         // Only a look after both numbers are known makes them true.
         checkWanted();
         T reply;

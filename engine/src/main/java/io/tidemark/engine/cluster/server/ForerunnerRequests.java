@@ -5,6 +5,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
@@ -48,7 +49,7 @@ record ForerunnerRequests(NodeContext node) {
                 && !(ledger.takenIn().buckets().isEmpty() && ledger.runs().isEmpty())
                 && saved(table.name()).stream().noneMatch(location -> location.startsWith(prefix))) {
             Ledger requests = new Ledger(
-                    ledger.recent(),
+                    new PastRequests(node, table).knowingAll().recent(),
                     new Receipts(TreePMap.empty()),
                     ledger.voidBefore(),
                     TreePMap.empty(),
@@ -93,7 +94,8 @@ record ForerunnerRequests(NodeContext node) {
             return;
         }
         TableState now = table.fresh();
-        if (earlier.stream()
+        if (new PastRequests(node, now).instantOf(requestId).isEmpty()
+                && earlier.stream()
                         .noneMatch(saved -> now.ledger()
                                 .recent()
                                 .sharesANameWith(saved.ledger().recent()))

@@ -292,7 +292,7 @@ final class HostedTable implements TableSource {
 
     /** Repeats the command through changes of sequencer, until it has an outcome or its time is up. */
     private <R> R repeat(SequencerRequest<R> command, @Nullable TableState atArrival, Caller caller) {
-        CommandAttempts<R> copies = new CommandAttempts<>(command, atArrival, timeline, caller);
+        CommandAttempts<R> copies = new CommandAttempts<>(host.node(), command, atArrival, timeline, caller);
         long startNanos = scheduler.nanoTime();
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive()
