@@ -24,10 +24,17 @@ final class FollowMutations {
                     "Take any look for that",
                     new Edit("SourceView", "look.resultNow().equals(after.leader().sourceMark())", "true")),
             new Mutation(
-                    "resting-followed-mark",
-                    "A table rests with the mark of the look that it has followed",
-                    "Take that of a new look",
-                    new Edit("Follower", "last.head.mark()", "look().mark()")),
+                            "resting-followed-mark",
+                            "A table rests with the mark of the look that it has followed",
+                            "Take that of a new look",
+                            new Edit("Follower", "last.head.mark()", "look().mark()"))
+                    .after(
+                            new Edit("RandomRun", "followed = dice.chance(0.15);", "followed = true;"),
+                            new Edit(
+                                    "Follower",
+                                    "stopped = true;",
+                                    "stopped = true; term.scheduler().sleep(Duration.ofSeconds(4));"),
+                            new Edit("SourceReads", "ROUNDS_OF_REST = 3", "ROUNDS_OF_REST = 20")),
             new Mutation(
                     "follow-confirmed",
                     "A sequencer that agrees with the source confirms that it still leads",

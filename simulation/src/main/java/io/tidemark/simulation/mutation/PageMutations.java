@@ -48,10 +48,15 @@ final class PageMutations {
                             "List.of(location, Twins.of(location)).forEach(written::requireWhole);",
                             "")),
             new Mutation(
-                    "stored-while-loading",
-                    "A commit is judged again if receipts have moved to the store since",
-                    "Go by the first judgment",
-                    new Edit("Ledger", "!runsOfRecent().isEmpty() && heldFrom() > judgedAt + 1", "false")),
+                            "stored-while-loading",
+                            "A commit is judged again if receipts have moved to the store since",
+                            "Go by the first judgment",
+                            new Edit("Ledger", "!runsOfRecent().isEmpty() && heldFrom() > judgedAt + 1", "false"))
+                    .after(
+                            new Edit(
+                                    "StagedCommit",
+                                    "int pageFiles = term.settings().filesPerPage();",
+                                    "int pageFiles = term.settings().filesPerPage(); if (term.scheduler().random().nextInt(4) == 0) term.scheduler().sleep(Duration.ofSeconds(20));")),
             new Mutation(
                     "page-twin",
                     "A page's twin stands in for it",
