@@ -35,3 +35,5 @@ and to the deletes of older Java writers if they stay in the tail that long.
 It needs no feature level: a sequencer of 0.4.0 takes twins for garbage, and they come back after the upgrade.
 
 **Tests.** `TwinsTest` loses and rots each copy of each kind. The simulation counts twins among the objects that a state needs, and some seeds end by losing one. `LostDeletesTest` now loses both copies.
+
+With several stores the two copies were later [kept apart](stores-that-are-away-or-lost.md), and the keys of rows got twins too.

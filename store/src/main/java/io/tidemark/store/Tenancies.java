@@ -69,13 +69,12 @@ final class Tenancies {
                 CompletableFuture.allOf(attempts.values().toArray(CompletableFuture<?>[]::new)),
                 WAIT_FOR_A_DOUBTFUL_STORE);
         attempts.forEach((address, attempt) -> {
-            boolean needed = seen.test(address);
             try {
-                if (needed || attempt.isDone()) {
+                if (seen.test(address) || attempt.isDone()) {
                     scheduler.await(attempt);
                 }
             } catch (TidemarkException e) {
-                if (needed || ClusterStore.stopsAStart(e)) {
+                if (ClusterStore.stopsAStart(e)) {
                     throw e;
                 }
             }

@@ -3,9 +3,9 @@ package io.tidemark.simulation.workload;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.FurtherStores;
@@ -82,8 +82,10 @@ final class Storekeeper {
     }
 
     private void lookIn(URI store, Machine server, Client client) {
-        NamedObjects.of(cluster.oracle().state())
-                .filter(location -> stores.homeOf(location).equals(store))
+        TablePaths paths = cluster.oracle().state().paths();
+        Stream.generate(() -> List.of(paths.work(), paths.uploads()).get(dice.nextInt(2))
+                        + client.process().uniqueName())
+                .filter(location -> client.store().health().wasIn("s3://" + store.getHost(), location))
                 .findFirst()
                 .ifPresent(location -> Client.succeeds(() -> client.through(server)
                         .ask(

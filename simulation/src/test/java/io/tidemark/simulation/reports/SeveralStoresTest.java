@@ -22,6 +22,7 @@ import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.Twins;
@@ -29,6 +30,7 @@ import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Retention;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -167,6 +169,30 @@ class SeveralStoresTest {
 
             assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofSeconds(3));
             assertThat(story.cluster.sequencer()).isNotEqualTo(sequencer);
+        });
+    }
+
+    @Test
+    void aCommitPaysAtMostOneMorePutAndNoRead() {
+        tell(Story.TAGGED, 0, 2, (story, _) -> {
+            IntStream.range(0, 8).forEach(id -> story.write(row(id, "first")));
+            List<Call> calls = new ArrayList<>();
+            story.hold(call -> !calls.add(call));
+            long startNanos = story.client.process().nanoTime();
+
+            IntStream.range(0, 20).forEach(id -> story.write(row(id, "counted")));
+
+            long renewals = 1 + story.client.process().since(startNanos).toSeconds() / 2;
+            assertThat(calls)
+                    .filteredOn(call ->
+                            call.verb() == Call.Verb.PUT && call.subject().contains("/uploads/"))
+                    .hasSize(3 * 20);
+            assertThat(calls).noneMatch(call -> !call.writes() && Twins.isOne(call.subject()));
+            assertThat(calls)
+                    .filteredOn(
+                            call -> call.from().equals(story.cluster.sequencer().name())
+                                    && call.subject().matches(".*(@retired/|layout/claim)"))
+                    .hasSizeLessThanOrEqualTo(3 * (int) renewals);
         });
     }
 
