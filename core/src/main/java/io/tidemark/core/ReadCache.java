@@ -110,6 +110,11 @@ public final class ReadCache {
         return cached == null ? null : (T) cached.value();
     }
 
+    /** Whether {@link #get} would probably load nothing itself. */
+    public boolean hasOrLoads(CacheKey key) {
+        return loading.containsKey(key) || values.getIfPresent(key) != null;
+    }
+
     /** For values that are too large for the budget. */
     public JobCache forJobs() {
         return forJobs;

@@ -85,6 +85,9 @@ final class Mirror {
 
     private String layoutOfFooters = "";
 
+    /** The likely next round's changes, which are found during the one before. */
+    private Workers.@Nullable Begun<FindChanges.Differences> nextChanges;
+
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
@@ -112,7 +115,7 @@ final class Mirror {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
             int followed;
             try {
-                followed = advance(head, steps);
+                followed = advance(head, steps, pending);
             } catch (TidemarkException e) {
                 if (!liesInSource(e)) {
                     throw e;
@@ -167,6 +170,8 @@ final class Mirror {
     /** Brings what {@link #takeIn} left out, or begins again at the current snapshot if the source no longer has that. */
     void applyFirstDeletes(SourceHead head) {
         Snapshot first = term.state().snapshots().lastEntry().getValue();
+        SourceSnapshot position = Objects.requireNonNull(position());
+        lookAhead(head, position, new Lineage(head, position, first.timeMillis()).pending());
         if (first.id() != head.current().id()
                 && head.find(first.id()).orElse(null) instanceof SourceSnapshot taken
                 && passing.tryFirst(taken.id(), () -> reconcile(head, new Turn(taken, first.timeMillis(), false)))
@@ -274,19 +279,18 @@ final class Mirror {
     }
 
     /** By what changed. Returns how many it followed: none if that is too much for one task, or may bring a row back. */
-    private int advance(SourceHead head, List<Turn> steps) {
-        List<SourceSnapshot> snapshots = Stream.concat(
-                        Stream.of(Objects.requireNonNull(position())),
-                        steps.stream().map(Turn::snapshot))
-                .toList();
-        List<Difference> differences =
-                workers.run(new FindChanges(layoutOf(head), snapshots), true).list();
+    private int advance(SourceHead head, List<Turn> steps, List<Turn> pending) {
+        List<Difference> differences = resultOf(findChanges(head, Objects.requireNonNull(position()), steps));
         differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
         if (differences.isEmpty()
                 || outgrowsHeap(differences)
                 || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
             return 0;
         }
+        lookAhead(
+                head,
+                steps.get(differences.size() - 1).snapshot(),
+                pending.subList(differences.size(), pending.size()));
         List<SourceFile> added = differences.stream()
                 .flatMap(difference -> difference.added().stream())
                 .toList();
@@ -294,6 +298,34 @@ final class Mirror {
             inspect(head, added.stream());
             return follow(head, steps, differences, false, 0, pin) ? differences.size() : 0;
         }
+    }
+
+    private FindChanges findChanges(SourceHead head, SourceSnapshot from, List<Turn> steps) {
+        return new FindChanges(
+                layoutOf(head),
+                Stream.concat(Stream.of(from), steps.stream().limit(MOST_STEPS).map(Turn::snapshot))
+                        .toList());
+    }
+
+    private void lookAhead(SourceHead head, SourceSnapshot from, List<Turn> pending) {
+        if (nextChanges != null) {
+            nextChanges.close();
+        }
+        nextChanges = pending.isEmpty() || !head.stillHas(from)
+                ? null
+                : workers.begin(List.of(findChanges(head, from, pending)), true);
+    }
+
+    private List<Difference> resultOf(FindChanges task) {
+        try (Workers.Begun<FindChanges.Differences> begun = nextChanges) {
+            nextChanges = null;
+            if (begun != null && begun.tasks().equals(List.of(task))) {
+                return begun.results(() -> false).getFirst().list();
+            }
+        } catch (TidemarkException perhapsLongAgo) {
+            LOG.debug("Changes are sought again. {}", perhapsLongAgo.getMessage());
+        }
+        return workers.run(task, true).list();
     }
 
     private void reconcile(SourceHead head, Turn turn) {

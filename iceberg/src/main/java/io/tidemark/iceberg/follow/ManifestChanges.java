@@ -41,6 +41,8 @@ import org.apache.iceberg.types.Types.NestedField;
  */
 record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache) {
     private static final int PARALLEL_READS = 8;
+    private static final int PARALLEL_SMALL_READS = 64;
+    private static final int SMALL_BYTES = 64 << 10;
     /** Beyond this, several workers do better. */
     private static final int MOST_ENTRIES_TO_READ = 2_000_000;
     /** Writers list new files first. */
@@ -71,6 +73,9 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
         if (changed.stream().mapToLong(SourcePart::files).sum() > MOST_ENTRIES_TO_READ) {
             return Optional.empty();
         }
+        boolean mayAddRows = !come.stream().allMatch(SourcePart::deletes);
+        loadSmallOnes(
+                Stream.concat(changed.stream(), after.stream().filter(manifest -> mayAddRows && manifest.deletes())));
         List<Contents> read = contentsOf(changed);
         List<Contents> now = read.subList(0, come.size());
         List<Contents> before = read.subList(come.size(), read.size());
@@ -144,17 +149,34 @@ record ManifestChanges(Manifests manifests, Scheduler scheduler, ReadCache cache
         });
     }
 
-    /** A commit often replaces manifests that were read a moment ago, so this much of each is kept. */
+    /** An upsert job leaves up to a hundred of each kind, and this worker may have seen none of them. */
+    private void loadSmallOnes(Stream<SourcePart> wanted) {
+        scheduler.map(
+                wanted.distinct()
+                        .filter(manifest -> manifest.size() <= SMALL_BYTES && !cache.hasOrLoads(keyOf(manifest)))
+                        .toList(),
+                PARALLEL_SMALL_READS,
+                this::contentsOf);
+    }
+
     private List<Contents> contentsOf(List<SourcePart> some) {
-        return scheduler.map(
-                some,
-                PARALLEL_READS,
-                manifest -> cache.get(
-                        new ContentsKey(
-                                Manifests.Key.of(manifest), manifests.layout().hash()),
-                        () -> read(manifest),
-                        contents -> (long) contents.hashes.length * Long.BYTES
-                                + (contents.first.size() + 1L) * Manifests.BYTES_IN_HEAP));
+        long missing = some.stream()
+                .filter(manifest -> !cache.hasOrLoads(keyOf(manifest)))
+                .count();
+        return scheduler.map(some, Math.clamp(missing, 1, PARALLEL_READS), this::contentsOf);
+    }
+
+    /** A commit often replaces manifests that were read a moment ago, so this much of each is kept. */
+    private Contents contentsOf(SourcePart manifest) {
+        return cache.get(
+                keyOf(manifest),
+                () -> read(manifest),
+                contents -> (long) contents.hashes.length * Long.BYTES
+                        + (contents.first.size() + 1L) * Manifests.BYTES_IN_HEAP);
+    }
+
+    private ContentsKey keyOf(SourcePart manifest) {
+        return new ContentsKey(Manifests.Key.of(manifest), manifests.layout().hash());
     }
 
     private Contents read(SourcePart manifest) {
