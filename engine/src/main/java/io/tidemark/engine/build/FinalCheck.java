@@ -79,9 +79,9 @@ final class FinalCheck {
             if (sequel.isDone()) {
                 return;
             }
-            try (Job job = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
-                if (isClosing(job.snapshot())) {
-                    payer.payAll(job);
+            try (Job payment = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
+                if (isClosing(payment.snapshot())) {
+                    payer.payAll(payment);
                 }
             }
         }
