@@ -37,7 +37,7 @@ class FurtherStore:
         self.busy = False
 
     def salvage(self, main: Path) -> None:
-        """While a folder is away, copies all but its runs and those vectors and delete logs that have a twin elsewhere."""
+        """Copies all of an absent folder but its runs, and the vectors and delete logs that have a twin elsewhere."""
         for file in (self._unmounted / "tables").rglob("[!.]*"):
             first = file.with_name(file.name.removesuffix(_TWIN))
             both_here = first.exists() and first.with_name(first.name + _TWIN).exists()

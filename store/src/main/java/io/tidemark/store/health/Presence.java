@@ -22,7 +22,7 @@ final class Presence {
     private static final Duration PING_INTERVAL = Duration.ofSeconds(2);
 
     private final Scheduler scheduler;
-    private final Runnable ping;
+    private final Supplier<?> ping;
     private int waiting;
     private int quietTicks;
     private boolean ticking;
@@ -34,7 +34,7 @@ final class Presence {
     private @Nullable String refusal;
 
     /** @param ping throws unless the store is there */
-    Presence(Scheduler scheduler, Runnable ping) {
+    Presence(Scheduler scheduler, Supplier<?> ping) {
         this.scheduler = scheduler;
         this.ping = ping;
         this.pingedNanos = scheduler.nanoTime();
@@ -124,7 +124,7 @@ final class Presence {
     private void send(long nanos) {
         String failure = null;
         try {
-            ping.run();
+            var unused = ping.get();
         } catch (TidemarkException e) {
             failure = isAnAnswer(e) ? null : e.getMessage();
         } finally {

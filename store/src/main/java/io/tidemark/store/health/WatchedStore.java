@@ -54,9 +54,7 @@ public final class WatchedStore extends ForwardingStore {
         this.logPuts = new Outstanding(scheduler);
         this.listings = new Outstanding(scheduler);
         this.unpassedCheck = check;
-        this.presence = check == null
-                ? null
-                : new Presence(scheduler, () -> claimed(this::requireClaim).get());
+        this.presence = check == null ? null : new Presence(scheduler, claimed(this::requireClaim));
     }
 
     public void retire() {
