@@ -126,7 +126,7 @@ final class TrinoBench implements Callable<Integer> {
             }
         }
         System.out.println(report);
-        return report.path("ok").asBoolean() ? 0 : 1;
+        return 0;
     }
 
     private Trino startTrino(LocalCluster cluster) throws IOException {
@@ -239,7 +239,7 @@ final class TrinoBench implements Callable<Integer> {
                 (round % 2 == 0 ? turns : turns.reversed()).forEach(Runnable::run);
                 List<String> answer = indexed.getLast().answer();
                 if (!answer.equals(stock.getLast().answer()) || query.rows().orElse(answer.size()) != answer.size()) {
-                    report.put("ok", false).put("wrong", query.text());
+                    throw new IllegalStateException("Wrong answer to " + query.text());
                 }
             }
             stock.removeFirst();
