@@ -50,7 +50,10 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final Shares shares;
     private final Map<String, WorkerState> seats = new LinkedHashMap<>();
     private final WritesInFlight writes;
+    private final OpenSeats open = new OpenSeats();
     private long nextLeaseId;
+    private int mostSlots;
+    private @Nullable List<String> byName;
 
     public TaskBoard(Scheduler scheduler, WritesInFlight writes) {
         this.scheduler = scheduler;
@@ -82,7 +85,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         group.submitted++;
         if (worker == null) {
             shares.queue(group.lane).add(ticket, group.brief);
-            dispatch(Spread.EVEN);
+            open.offerWhile(() -> queued(group.lane) > 0, group.lane, seat -> fill(seat, Spread.EVEN));
         } else if (seats.get(worker) instanceof WorkerState seat && !seat.standing.isAside(scheduler.nanoTime())) {
             seat.reserved.add(ticket);
             fill(seat, Spread.EVEN);
@@ -109,7 +112,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         boolean standsStill;
         boolean busy;
         synchronized (this) {
-            seat = seats.computeIfAbsent(poll.worker(), name -> new WorkerState(name, scheduler.nanoTime()));
+            seat = seats.computeIfAbsent(poll.worker(), _ -> newSeat(poll));
             if (poll.sequence() <= seat.sequence) {
                 return new Message.Assignments(List.of(), 0, false, 0, null);
             }
@@ -117,9 +120,11 @@ public final class TaskBoard implements StoreQueues.Workers {
             shares.slots += poll.slots() - seat.slots;
             seat.slots = poll.slots();
             seat.url = poll.url();
+            mostSlots += Math.max(0, poll.slots() - seat.mostSlots);
             seat.mostSlots = Math.max(seat.mostSlots, poll.slots());
             seat.heardNanos = scheduler.nanoTime();
             seat.waitingPoll = reply;
+            open.add(seat);
             // A lease that the worker doesn't list was in a reply that got lost.
             seat.leases.keySet().stream()
                     .filter(id -> !poll.running().contains(id))
@@ -148,6 +153,11 @@ public final class TaskBoard implements StoreQueues.Workers {
                 behind,
                 standstillNanos,
                 null);
+    }
+
+    private WorkerState newSeat(Message.Poll first) {
+        byName = null;
+        return new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
     }
 
     /** A write only wakes the poll, so it never waits for this board. */
@@ -230,6 +240,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         for (WorkerState seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
+                open.remove(seat);
             }
             if (now - seat.heardNanos > SILENCE_NANOS || seat.standing.isAside(now)) {
                 stranded.addAll(seat.reserved);
@@ -251,6 +262,8 @@ public final class TaskBoard implements StoreQueues.Workers {
         }
         seats.values().removeIf(seat -> now - seat.heardNanos > SILENCE_NANOS);
         shares.slots = seats.values().stream().mapToInt(seat -> seat.slots).sum();
+        mostSlots = seats.values().stream().mapToInt(seat -> seat.mostSlots).sum();
+        byName = null;
         shares.review();
         dispatch(Spread.EVEN);
         dispatch(Spread.ANY);
@@ -262,6 +275,14 @@ public final class TaskBoard implements StoreQueues.Workers {
                 .filter(seat -> !seat.standing.isAside(scheduler.nanoTime()))
                 .map(seat -> seat.worker)
                 .toList();
+    }
+
+    /** The {@link #workers} in the same order on every server. It may be as old as the last review. */
+    public synchronized List<String> workersByName() {
+        if (byName == null) {
+            byName = workers().stream().sorted().toList();
+        }
+        return byName;
     }
 
     /** The workers that are set aside, each with the reason. */
@@ -309,7 +330,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     @Override
     public synchronized boolean haveLongTasks() {
         return running(Lane.BUILD) + running(Lane.UPKEEP) + running(Lane.READ) + queued(Lane.QUICK) > 0
-                || seats.values().stream().anyMatch(seat -> seat.slots < seat.mostSlots);
+                || shares.slots < mostSlots;
     }
 
     @Override
@@ -323,6 +344,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     private Ticket release(WorkerState seat, long leaseId) {
         Ticket ticket = Objects.requireNonNull(seat.leases.remove(leaseId)).ticket();
         shares.queue(ticket.group.lane).count(ticket, -1);
+        open.add(seat);
         return ticket;
     }
 
@@ -336,7 +358,7 @@ public final class TaskBoard implements StoreQueues.Workers {
         return ticket;
     }
 
-    /** Visits every seat, so polls and reports, whose number grows with the seats too, fill only their own. */
+    /** Visits every seat, so it is not for polls, reports and new tasks, whose number grows with the seats too. */
     private void dispatch(Spread spread) {
         for (WorkerState seat : seats.values()) {
             if (shares.nothingWaits()) {

@@ -21,6 +21,7 @@ final class WorkerState {
     final Deque<Ticket> reserved = new ArrayDeque<>();
 
     final String worker;
+    final OpenSeats.Place place;
     final WorkerBackoff standing;
     long sequence = -1;
     int slots;
@@ -38,7 +39,8 @@ final class WorkerState {
     @Nullable
     CompletableFuture<Map<Long, Ticket>> waitingPoll;
 
-    WorkerState(String worker, long nowNanos) {
+    WorkerState(String worker, OpenSeats.Place place, long nowNanos) {
+        this.place = place;
         this.worker = worker;
         standing = new WorkerBackoff(worker);
         restUntilNanos = nowNanos;

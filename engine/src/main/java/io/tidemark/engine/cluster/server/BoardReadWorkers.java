@@ -34,13 +34,13 @@ final class BoardReadWorkers implements ReadWorkers {
 
     @Override
     public int count() {
-        return board.workers().size();
+        return board.workersByName().size();
     }
 
     @Override
     public <R> Optional<R> tryRun(Task<R> task, int number) {
         // Every server must choose alike, or each worker would have to cache every file.
-        List<String> workers = board.workers().stream().sorted().toList();
+        List<String> workers = board.workersByName();
         if (workers.isEmpty()) {
             return Optional.empty();
         }

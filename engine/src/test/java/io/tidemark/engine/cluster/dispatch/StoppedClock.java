@@ -11,6 +11,9 @@ import java.util.random.RandomGenerator;
 final class StoppedClock implements Scheduler {
     private final Random random = new Random(1);
     private long nanos;
+    long readings;
+
+    Runnable duringNextWait = () -> {};
 
     void pass(Duration time) {
         nanos += time.toNanos();
@@ -23,6 +26,7 @@ final class StoppedClock implements Scheduler {
 
     @Override
     public long nanoTime() {
+        readings++;
         return nanos;
     }
 
@@ -38,6 +42,9 @@ final class StoppedClock implements Scheduler {
 
     @Override
     public boolean awaitDone(CompletableFuture<?> future, Duration timeout) {
+        Runnable once = duringNextWait;
+        duringNextWait = () -> {};
+        once.run();
         return future.isDone();
     }
 }

@@ -66,6 +66,46 @@ class TaskBoardTest {
     }
 
     @Test
+    void newTasksAreNotOfferedToEachBusyWorker() {
+        assertThat(clockReadingsToSubmit(1000, 200)).isLessThan(2 * 1000);
+        assertThat(board.queued(Lane.BUILD)).isEqualTo(1000);
+    }
+
+    @Test
+    void aFewTasksGoToDifferentMachines() {
+        List<String> given = new ArrayList<>();
+        whilePolling(
+                List.of("http://a:1", "http://a:2", "http://b:1", "http://b:2"), given, () -> submit(Lane.BUILD, 2));
+        assertThat(given).containsExactlyInAnyOrder("http://a:1", "http://b:1");
+    }
+
+    private void whilePolling(List<String> urls, List<String> givenTasks, Runnable action) {
+        clock.duringNextWait =
+                urls.size() == 1 ? action : () -> whilePolling(urls.subList(1, urls.size()), givenTasks, action);
+        String url = urls.getFirst();
+        board.poll(new Message.Poll(url, sequence++, 1, Set.of(), url)).tasks().forEach(_ -> givenTasks.add(url));
+    }
+
+    /** While this many more workers wait in their polls with their one slot taken. Each offer reads the clock. */
+    private long clockReadingsToSubmit(int tasks, int workers) {
+        if (workers == 0) {
+            long before = clock.readings;
+            submit(Lane.BUILD, tasks);
+            return clock.readings - before;
+        }
+        String name = "busy-" + workers;
+        submit(Lane.BUILD, 1);
+        long running = board.poll(new Message.Poll(name, sequence++, 1, Set.of(), null))
+                .tasks()
+                .getFirst()
+                .id();
+        long[] readings = {0};
+        clock.duringNextWait = () -> readings[0] = clockReadingsToSubmit(tasks, workers - 1);
+        board.poll(new Message.Poll(name, sequence++, 1, Set.of(running), null));
+        return readings[0];
+    }
+
+    @Test
     void aSilentWorkersTaskGoesToAnother() {
         CompletableFuture<Result> result = board.submit(TASK, new TaskGroup(Lane.BUILD));
         assertThat(poll("lost")).hasSize(1);
