@@ -5,6 +5,8 @@
 #   touch                          fills the free memory once, which a fresh virtual machine does seven times slower
 #   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
 #   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
+#   small-workers HOST:PORT COUNT [FLAG]  that many workers of one slot and 512 MiB of heap, on the ports from PORT on
+#   await-merged PERCENT           waits until the only table's builds have merged this share, and prints their sequencer's URL
 #   generate|stores|build|job|rise|analyst|upkeep|full-size [FLAG]  that benchmark
 # Every machine needs the same AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and TIDEMARK_TOKEN.
 set -euo pipefail
@@ -49,9 +51,17 @@ steady='-XX:+UseZGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=30 -XX:+Alw
 
 # No index is built unasked, so idle windows have none and a timed build has no rival.
 run_node() {
-  TIDEMARK_JAVA_OPTS="-XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $1 ${TIDEMARK_JAVA_OPTS:-}" \
-    exec "$tidemark" node --role "$part" --listen "$2" "${node[@]}" --set=key_index_rows=999999999999 "${@:3}"
+  TIDEMARK_JAVA_OPTS="-XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem $2 ${TIDEMARK_JAVA_OPTS:-}" \
+    exec "$tidemark" node --role "$1" --listen "$3" "${node[@]}" --set=key_index_rows=999999999999 "${@:4}"
 }
+
+# From any server, since one may be down.
+ask() {
+  curl --silent --fail --max-time 5 --header @- "http://${servers[RANDOM % ${#servers[@]}]}/v1/tables$1" \
+    <<<"Authorization: Bearer $TIDEMARK_TOKEN"
+}
+values() { grep -oP "\"$1\":\[?\"?\K[^]\",}]+"; }
+total() { values "$1" | awk '{ sum += $1 } END { printf "%.0f", sum }'; }
 
 case $part in
   touch)
@@ -65,9 +75,24 @@ case $part in
     MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$AWS_SECRET_ACCESS_KEY MINIO_UPDATE=off MINIO_BROWSER=off \
       MINIO_CALLHOME_ENABLE=off exec minio server --quiet --address "$1" "$2"
     ;;
-  server) run_node "$steady" "$@" ;;
+  server) run_node server "$steady" "$@" ;;
   worker)
-    run_node "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -XX:NewSize=$((64 * $(nproc)))m -XX:MaxNewSize=$((384 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    run_node worker "-XX:+UseParallelGC -XX:InitialRAMPercentage=30 -XX:MaxRAMPercentage=60 -XX:NewSize=$((64 * $(nproc)))m -XX:MaxNewSize=$((384 * $(nproc)))m -XX:FreqInlineSize=100 -XX:+UseTransparentHugePages" "$@"
+    ;;
+  small-workers)
+    trap 'jobs -p | xargs -r kill' EXIT
+    for ((port = ${1##*:}; port < ${1##*:} + $2; port++)); do
+      MALLOC_ARENA_MAX=2 run_node worker '-XX:+UseSerialGC -Xms64m -Xmx512m -XX:ActiveProcessorCount=2' "${1%:*}:$port" \
+        --slots 1 "${@:3}" &
+    done
+    wait
+    ;;
+  await-merged)
+    until table=$(ask '' | values tables) && indexes=$(ask "/$table/indexes") &&
+      ((100 * $(total rows_merged <<<"$indexes") > $1 * $(total rows_total <<<"$indexes"))) &&
+      ask "/$table" | values sequencer; do
+      sleep 0.5
+    done
     ;;
   generate | stores)
     TIDEMARK_JAVA_OPTS="-XX:+UseParallelGC ${TIDEMARK_JAVA_OPTS:-}" exec "$tidemark" bench "$part" "${bench[@]}" "$@"

@@ -134,7 +134,9 @@ final class IndexBuild {
 
     private double showProgress(List<JsonNode> indexes) {
         double done = (double) sum(indexes, "rows_done") / Math.max(1, sum(indexes, "rows_total"));
-        trial.rig().console().progress(done, indexes.getLast().path("phase").asText());
+        long twentieths = 20 * sum(indexes, "rows_merged") / Math.max(1, sum(indexes, "rows_total"));
+        String phase = indexes.getLast().path("phase").asText();
+        trial.rig().console().progress(done, twentieths == 0 ? phase : phase + ", " + 5 * twentieths + "% merged");
         return done;
     }
 
