@@ -160,11 +160,15 @@ public final class Node implements AutoCloseable {
             return opened;
         });
         storeWait.until(cluster::acquire);
-        cluster.keepRenewing();
+        cluster.keepRenewing(options.role.serves());
         Reserve reserve = new Reserve(cluster, scheduler);
         storeWait.until(() -> {
             try {
-                StoreProbe.check(cluster, scheduler);
+                if (options.role.serves()) {
+                    StoreProbe.check(cluster, scheduler);
+                } else {
+                    StoreProbe.checkAccess(cluster, scheduler);
+                }
             } catch (TidemarkException e) {
                 if (FolderStore.isFull(e)) {
                     reserve.drawIfFull();
@@ -300,7 +304,7 @@ public final class Node implements AutoCloseable {
             routes.add(HttpTransport.route(panelist::handle));
         }
         routes.add(new HealthRoute(cluster.health(), unfitness, unreadableTables).route());
-        http.serve(new PeerGate(proofs, scheduler).guarding(routes));
+        http.serve(new PeerGate(proofs, url, scheduler).guarding(routes));
         onceServing.run();
         LOG.info(
                 "{} is ready as {} at {}, on {}",

@@ -11,7 +11,10 @@ import io.tidemark.node.http.Security;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.log.Smile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +93,20 @@ class CopiedStoreTest {
             assertThat(same.healthy(url, PATIENCE)).isTrue();
             assertThat(other.healthy(url, PATIENCE)).isFalse();
         }
+    }
+
+    @Test
+    void aCallerThatAWorkersServerKnowsGetsItsPiecesWithNoNewProof() {
+        String server = live.start("server").url();
+        String worker = live.start("worker").url();
+        Api.eventually().untilAsserted(() -> {
+            CountingStore counted = new CountingStore(new FolderStore(live.store()));
+            try (HttpTransport peer = transportOn(counted)) {
+                assertThat(peer.healthy(server, PATIENCE)).isTrue();
+                peer.askWorker(worker, Smile.write(Map.of("slices", List.of())), PATIENCE);
+                assertThat(counted.count(RequestKind.STAT).requests()).isOne();
+            }
+        });
     }
 
     @Test

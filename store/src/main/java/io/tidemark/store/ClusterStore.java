@@ -139,22 +139,30 @@ public final class ClusterStore implements ObjectStore {
         tenancies.acquire(address -> memberAt(address).hasPassedCheck());
     }
 
-    /** So that no request of a node waits for a renewal. */
-    public void keepRenewing() {
-        tenancies.keepRenewing();
+    /**
+     * So that no request of a node waits for a renewal.
+     *
+     * @param idleStoresToo for a server. Workers ask a store only when they use it, or such requests would number workers times stores.
+     */
+    public void keepRenewing(boolean idleStoresToo) {
+        if (idleStoresToo) {
+            tenancies.keepRenewing();
+        }
         if (health.hasFurtherStores()) {
-            watchFurtherStores();
+            watchFurtherStores(idleStoresToo);
         }
     }
 
-    private void watchFurtherStores() {
+    private void watchFurtherStores(boolean idleOnesToo) {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
             if (!closed) {
-                watchFurtherStores();
+                watchFurtherStores(idleOnesToo);
                 // If it fails, a request reads for itself, and reports what it meets.
                 scheduler.start(retirements::renew);
-                // That has idle stores looked at.
-                health.troubles();
+                if (idleOnesToo) {
+                    // That has them looked at.
+                    health.troubles();
+                }
             }
         });
     }

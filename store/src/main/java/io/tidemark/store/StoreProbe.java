@@ -60,6 +60,20 @@ public final class StoreProbe {
         }
     }
 
+    /** For a worker, which commits nothing. A thousand that start together would each list the others' probes. */
+    public static void checkAccess(ObjectStore store, Scheduler scheduler) {
+        String key = FOLDER + scheduler.uniqueName();
+        try {
+            store.putIfAbsent(key, body(0));
+            store.get(key);
+            store.list(key + "/", 1);
+        } catch (MissingObjectException e) {
+            throw refusal(store, "an object was missing right after it was written");
+        } finally {
+            tidy(store, List.of(key));
+        }
+    }
+
     /** A few bytes left behind are no reason to keep a node from starting. */
     private static void tidy(ObjectStore store, List<String> keys) {
         try {

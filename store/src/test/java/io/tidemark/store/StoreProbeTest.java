@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +29,19 @@ class StoreProbeTest {
                     },
                     scheduler);
         }
+    }
+
+    @Test
+    void aWorkersCheckTakesFourRequestsAndLeavesNothing() {
+        CountingStore counted = new CountingStore(memory);
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            StoreProbe.checkAccess(counted, scheduler);
+        }
+        assertThat(counted.counts().values().stream()
+                        .mapToLong(CountingStore.Count::requests)
+                        .sum())
+                .isEqualTo(4);
+        assertThat(memory.list(StoreProbe.FOLDER, 1)).isEmpty();
     }
 
     @Test

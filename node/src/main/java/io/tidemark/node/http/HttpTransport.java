@@ -57,11 +57,11 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
     static final String PASS = "pass";
 
     static final String PATH = "/internal/v1/call";
+    static final String WORKER_PATH = "/internal/v1/piece";
     static final String INTRODUCTION_PATH = "/internal/v1/introduction";
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpTransport.class);
     private static final Duration ROLL_CALL = Duration.ofSeconds(1);
-    private static final String WORKER_PATH = "/internal/v1/piece";
     private static final String MEDIA_TYPE = "application/octet-stream";
     private static final ConnectionConfig CONNECTIONS = ConnectionConfig.custom()
             .setSocketTimeout(Timeout.DISABLED)
@@ -123,7 +123,9 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return call(url, WORKER_PATH, message, timeout);
+        return acquaintances instanceof Acquaintances known
+                ? known.askForPieces(url, timeout, withPass(url, WORKER_PATH, message))
+                : call(url, WORKER_PATH, message, timeout);
     }
 
     public byte[] call(String url, String path, byte[] message, Duration timeout) {

@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 public enum Lane {
     /** Health, metrics and the status page's files. */
     PROBE(64, 0, 0),
-    /** Calls between nodes, which may wait a long time for work. */
-    INTERNAL(2048, 512L << 20, 0),
+    /** Calls between nodes, which may wait a long time for work. Each worker has a poll here, and at times a report for each slot. */
+    INTERNAL(8192, 512L << 20, 0),
     CONTROL(256, 1L << 20, 8),
     /** Large enough to import 400,000 files at once. */
     COMMIT(512, 64L << 20, 4),

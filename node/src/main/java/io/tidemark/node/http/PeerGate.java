@@ -5,14 +5,15 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.identity.Doorkeeper;
 import io.tidemark.engine.cluster.identity.Proofs;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Keeps every internal route from callers that have not shown that they use this node's store. */
 public final class PeerGate {
     private final Doorkeeper doorkeeper;
 
-    public PeerGate(Proofs proofs, Scheduler scheduler) {
-        this.doorkeeper = new Doorkeeper(proofs, scheduler);
+    public PeerGate(Proofs proofs, String url, Scheduler scheduler) {
+        this.doorkeeper = new Doorkeeper(proofs, url, scheduler);
     }
 
     /** The same routes, and one for introductions. */
@@ -24,8 +25,10 @@ public final class PeerGate {
     }
 
     private Route guarded(Route route) {
+        Predicate<String> admits =
+                route.path().equals(HttpTransport.WORKER_PATH) ? doorkeeper::admitsToPieces : doorkeeper::admits;
         return route.withQuery(HttpTransport.PASS).running(exchange -> {
-            if (exchange.query(HttpTransport.PASS).filter(doorkeeper::admits).isEmpty()) {
+            if (exchange.query(HttpTransport.PASS).filter(admits).isEmpty()) {
                 Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
                 throw ErrorCode.REFUSED.error("The caller must introduce itself to this process");
             }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -96,15 +97,18 @@ public final class Machine {
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsServer(String pass, byte[] message) {
-        return receive(calls, (listening, host) -> ifAdmitted(pass, () -> listening.apply(message)));
+        return receive(
+                calls, (listening, host) -> ifAdmitted(door -> door.admits(pass), () -> listening.apply(message)));
     }
 
     CompletableFuture<Optional<byte[]>> receiveAsWorker(String pass, byte[] message) {
-        return receive(worker, (listening, host) -> ifAdmitted(pass, () -> listening.handle(message)));
+        return receive(
+                worker,
+                (listening, host) -> ifAdmitted(door -> door.admitsToPieces(pass), () -> listening.handle(message)));
     }
 
-    private Optional<byte[]> ifAdmitted(String pass, Supplier<byte[]> reply) {
-        return doorkeeper != null && doorkeeper.admits(pass) ? Optional.of(reply.get()) : Optional.empty();
+    private Optional<byte[]> ifAdmitted(Predicate<Doorkeeper> admits, Supplier<byte[]> reply) {
+        return doorkeeper != null && admits.test(doorkeeper) ? Optional.of(reply.get()) : Optional.empty();
     }
 
     private <N, T> CompletableFuture<T> receive(@Nullable N listening, BiFunction<N, Scheduler, T> request) {
@@ -118,7 +122,7 @@ public final class Machine {
         ObjectStore plain = cluster.storeOf(process);
         ObjectStore store = cluster.asANodeSees(plain, oddity);
         Proofs proofs = new Proofs(store, process);
-        doorkeeper = new Doorkeeper(proofs, process);
+        doorkeeper = new Doorkeeper(proofs, name, process);
         NodeContext node = cluster.contextOf(process, oddity, store, proofs);
         Runnable start;
         if (workerSlots == 0) {
@@ -148,7 +152,7 @@ public final class Machine {
                 while (!Client.succeeds(several::acquire)) {
                     node.scheduler().sleep(START_RETRY);
                 }
-                several.keepRenewing();
+                several.keepRenewing(workerSlots == 0);
             }
             while (!Client.succeeds(start)) {
                 node.scheduler().sleep(START_RETRY);

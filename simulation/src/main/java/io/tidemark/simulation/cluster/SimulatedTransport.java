@@ -43,7 +43,7 @@ final class SimulatedTransport implements Transport, Acquaintances.Wire {
 
     @Override
     public byte[] askWorker(String url, byte[] message, Duration timeout) {
-        return acquaintances.call(
+        return acquaintances.askForPieces(
                 url,
                 timeout,
                 (pass, left) -> send(url, "piece", left, machine -> machine.receiveAsWorker(pass, message)));

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The calling end of introductions. No message leaves for an address until this node and the process there have each found the
- * other's {@linkplain Proofs proof}.
+ * other's {@linkplain Proofs proof}. A request for pieces tries one of the {@link Vouchers} first.
  */
 public final class Acquaintances {
     private static final Logger LOG = LoggerFactory.getLogger(Acquaintances.class);
@@ -51,6 +51,27 @@ public final class Acquaintances {
     }
 
     public byte[] call(String url, Duration timeout, Call call) {
+        return onceIntroduced(url, timeout, (pass, left) -> {
+            Optional<byte[]> reply = call.send(pass, left);
+            if (reply.isPresent()) {
+                proofs.vouchers().honoured(pass);
+            }
+            return reply;
+        });
+    }
+
+    /** A worker of release 0.4.0 turns a voucher down, and so does one that has not reached the same server. */
+    public byte[] askForPieces(String url, Duration timeout, Call call) {
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<Verdict> meeting = meetings.get(url);
+        return proofs.vouchers()
+                .toShowAt(url)
+                .filter(_ -> meeting == null || hasLapsed(meeting))
+                .flatMap(voucher -> call.send(voucher, timeout))
+                .orElseGet(() -> onceIntroduced(url, timeout.minus(scheduler.since(startNanos)), call));
+    }
+
+    private byte[] onceIntroduced(String url, Duration timeout, Call call) {
         long startNanos = scheduler.nanoTime();
         return attempt(url, timeout, call)
                 .or(() -> attempt(url, timeout.minus(scheduler.since(startNanos)), call))

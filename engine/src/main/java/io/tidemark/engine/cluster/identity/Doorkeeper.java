@@ -14,9 +14,12 @@ import java.nio.charset.StandardCharsets;
  */
 public final class Doorkeeper {
     private final Proofs proofs;
+    private final String url;
     private final String pass;
 
-    public Doorkeeper(Proofs proofs, Scheduler scheduler) {
+    /** @param url where other nodes reach this one */
+    public Doorkeeper(Proofs proofs, String url, Scheduler scheduler) {
+        this.url = url;
         this.proofs = proofs;
         this.pass = scheduler.uniqueName();
     }
@@ -30,5 +33,10 @@ public final class Doorkeeper {
     /** False for the pass of an earlier process at this address. */
     public boolean admits(String shown) {
         return shown.equals(pass);
+    }
+
+    /** Only here will one of the {@link Vouchers} do, since such a call changes nothing. */
+    public boolean admitsToPieces(String shown) {
+        return admits(shown) || proofs.vouchers().isGoodAt(url, shown);
     }
 }

@@ -32,12 +32,19 @@ public final class Proofs implements AutoCloseable {
     private final Scheduler scheduler;
     private final Lifetime lifetime;
     private final Set<String> kept = ConcurrentHashMap.newKeySet();
+    private final Vouchers vouchers;
     private volatile @Nullable Proof latest;
 
     public Proofs(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
         this.lifetime = new Lifetime(scheduler);
+        this.vouchers = new Vouchers(scheduler);
+    }
+
+    /** What these proofs have earned. */
+    Vouchers vouchers() {
+        return vouchers;
     }
 
     String recent() {

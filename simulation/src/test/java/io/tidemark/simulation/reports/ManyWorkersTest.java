@@ -1,0 +1,85 @@
+package io.tidemark.simulation.reports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.engine.Settings;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.Oddity;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ManyWorkersTest {
+    private static final int ROWS_PER_WORKER = 64;
+    private static final Predicate<Call> TO_THE_STORE = call -> call.to().equals(Call.STORE);
+    private static final Predicate<Call> INTRODUCTIONS = call -> call.subject().equals("introduction");
+    private static final Predicate<Call> FOR_PIECES = call -> call.subject().equals("piece");
+
+    @Test
+    void storeRequestsAndIntroductionsGrowInStepWithTheWorkers() {
+        List<Call> ofFew = callsToJoinAndBuild(8);
+        List<Call> ofMany = callsToJoinAndBuild(32);
+
+        assertThat(count(ofMany, FOR_PIECES)).isGreaterThan(8 * count(ofFew, FOR_PIECES));
+        assertThat(count(ofMany, TO_THE_STORE)).isLessThan(5 * count(ofFew, TO_THE_STORE));
+        assertThat(count(ofMany, INTRODUCTIONS)).isLessThan(5 * count(ofFew, INTRODUCTIONS));
+    }
+
+    @Test
+    void anIdleWorkerAsksNoMoreOfManyStoresThanOfFew() {
+        assertThat(requestsInAnIdleMinute(12)).isLessThan(requestsInAnIdleMinute(2) * 5 / 4);
+    }
+
+    private static long requestsInAnIdleMinute(int dataStores) {
+        Cluster cluster = newCluster();
+        cluster.addStores(dataStores, 0);
+        List<Call> calls = new ArrayList<>();
+        Story.tell(cluster, 1, story -> {
+            story.client.process().sleep(Duration.ofSeconds(20));
+            collectWorkersCalls(story, calls);
+            story.client.process().sleep(Duration.ofMinutes(1));
+        });
+        return count(calls, TO_THE_STORE);
+    }
+
+    /** Of the workers, on a table that grows with them. */
+    private static List<Call> callsToJoinAndBuild(int workers) {
+        Cluster cluster = newCluster();
+        List<Call> calls = new ArrayList<>();
+        Story.tell(cluster, 2, story -> {
+            IntStream.range(0, workers)
+                    .forEach(file -> story.write(IntStream.range(0, ROWS_PER_WORKER)
+                            .mapToObj(row -> Story.row(row * workers + file))
+                            .toArray(Object[][]::new)));
+            collectWorkersCalls(story, calls);
+            IntStream.range(0, workers).forEach(_ -> cluster.addWorker(Oddity.NONE, 1));
+            story.client.process().sleep(Duration.ofSeconds(1));
+            story.build(Layout.SORTED, "n");
+        });
+        return calls;
+    }
+
+    private static Cluster newCluster() {
+        Settings settings = Settings.DEFAULT.with(Map.of("task_rows", "64", "upkeep_millis", "86400000"));
+        Cluster cluster =
+                new Cluster(new World(1, null), Story.schema(List.of(), "n int"), Retention.DEFAULT, settings);
+        cluster.makeNodesQuick();
+        return cluster;
+    }
+
+    private static void collectWorkersCalls(Story story, List<Call> calls) {
+        story.hold(call -> call.from().startsWith("worker") && !calls.add(call));
+    }
+
+    private static long count(List<Call> calls, Predicate<Call> which) {
+        return calls.stream().filter(which).count();
+    }
+}
