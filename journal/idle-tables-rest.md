@@ -13,7 +13,7 @@
 The mark is in the name of the agenda's entry, so the listing that servers make anyway brings it. A table's turn in the 30 s comes from its id and the clock. So a dead server's tables need no takeover at all: the next home looks at the same times.
 
 **Reads.** Waking a table for each read would have been plainly safe, but costs a fence where 0.4.0 had none. So a read compares marks itself. That makes the mark a matter of safety, with two rules:
-it is that of the last look that was *followed*, taken once the follower has stopped, and the read takes the state after its look. The mutations are `resting-mark` and `resting-followed-mark`.
+it is that of the last look that was *followed*, taken once the follower has stopped, and the read takes the state after its look. The mutations are `resting-mark` and `resting-followed-mark`. No seed has caught the second yet.
 The order of look and state has none. It matters only if a catalog returns to the very same metadata, which the model's rollback never does.
 
 **Polling.** I first meant the gap to be a share of the time since the last commit. For 5 s at p99 on a table that commits each 30 s, that share is a 32nd, and each lone commit then costs over 100 looks, or 2,000 a second under the skew (arithmetic).
@@ -25,7 +25,22 @@ The price is that a resting table is known to be busy only from its second commi
 ## Figures
 
 `tidemark bench tables`: 5,000 tables in a SQLite catalog, on a folder. Two servers, a worker and the writers shared 3 cores of a busy machine.
-In the first run, idle took 0.18 cores, 55 threads a server and 167 looks a second.
+These are the last two of three runs, with 50 commits a second. No answer was wrong. A busy table is one of the 164 that commit at least each 30 s on average.
+
+| | Idle | First 2 minutes of commits | Then | After a server's kill |
+| --- | --- | --- | --- | --- |
+| Cores of all nodes | 0.16; 0.15 | 1.7; 1.8 | 1.8; 1.9 | 1.6; 1.8 |
+| Most threads of a server | 51; 52 | 170; 181 | 149; 169 | 481; 594 |
+| Catalog requests a second | 167 | 560; 579 | 719; 734 | 731; 736 |
+| Store requests a second | 1.6; 0.9 | 3,126; 3,180 | 3,648; 3,638 | 3,225; 3,186 |
+| Busy tables indexed, p99 s | | 26; 23 | 1.5; 1.9 | 1.3; 2.0 |
+| Any table indexed, longest s | | 49; 31 | 33; 33 | 30; 30 |
+
+The first run measured its busy phase after only one minute, and had a p99 of 14 s. The logs of the run with 49 s showed no snapshot that was followed after more than 33.3 s.
+I suspect the benchmark's reader, whose pass over a growing queue could go on with old states. It was changed before the last run.
+
+**A wrong guess.** The first run showed 17,000 requests in one second after the kill, so I made takeovers queue, 15 ms apart and the busiest first. The peak stayed: a sample took three seconds while a server was dead.
+Counted rightly it is 5,700, below the 6,300 before the kill. What the queue gains by itself is not measured.
 
 ## What else turned up
 

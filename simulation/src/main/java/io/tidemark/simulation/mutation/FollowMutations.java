@@ -29,12 +29,15 @@ final class FollowMutations {
                             "Take that of a new look",
                             new Edit("Follower", "last.head.mark()", "look().mark()"))
                     .after(
-                            new Edit("RandomRun", "followed = dice.chance(0.15);", "followed = true;"),
+                            new Edit(
+                                    "RandomRun",
+                                    "followed = dice.chance(0.15);",
+                                    "followed = settings.openTables() == 1;"),
                             new Edit(
                                     "Follower",
                                     "stopped = true;",
                                     "stopped = true; term.scheduler().sleep(Duration.ofSeconds(4));"),
-                            new Edit("SourceReads", "ROUNDS_OF_REST = 3", "ROUNDS_OF_REST = 20")),
+                            new Edit("SourceReads", "ROUNDS_OF_REST = 3", "ROUNDS_OF_REST = 10")),
             new Mutation(
                     "follow-confirmed",
                     "A sequencer that agrees with the source confirms that it still leads",

@@ -54,9 +54,9 @@ final class PageMutations {
                             new Edit("Ledger", "!runsOfRecent().isEmpty() && heldFrom() > judgedAt + 1", "false"))
                     .after(
                             new Edit(
-                                    "StagedCommit",
-                                    "int pageFiles = term.settings().filesPerPage();",
-                                    "int pageFiles = term.settings().filesPerPage(); if (term.scheduler().random().nextInt(4) == 0) term.scheduler().sleep(Duration.ofSeconds(20));")),
+                                    "Commit",
+                                    "ifRecorded.run();",
+                                    "ifRecorded.run(); term.scheduler().after(Duration.ofSeconds(10), () -> term.sequencer().submit(committed, Duration.ZERO));")),
             new Mutation(
                     "page-twin",
                     "A page's twin stands in for it",

@@ -97,7 +97,7 @@ final class SourceReads {
         for (int round = 0;
                 round < ROUNDS_OF_REST && Follower.isAtLevel4(cluster.oracle().state());
                 round++) {
-            client.process().sleep(dice.millis(0, 4000));
+            client.process().sleep(dice.millis(0, 16_000));
             writer.step();
             if (!awaitRest()) {
                 return;
