@@ -52,10 +52,7 @@ final class EvidenceMutations {
                             "receipts-named",
                             "Cleanup spares those receipts",
                             "Leave them out of what a state names",
-                            new Edit(
-                                    "NamedObjects",
-                                    ".map(ReceiptRun::location)",
-                                    ".map(ReceiptRun::location).limit(0)"))
+                            new Edit("NamedObjects", "everyRun().stream()", "everyRun().stream().limit(0)"))
                     .after(EARLY_ARCHIVING),
             new Mutation(
                     "give-up-word",
