@@ -205,4 +205,9 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         threads.shutdownNow();
         urgentThreads.shutdownNow();
     }
+
+    /** Whether plenty of threads are waiting to run {@link #inTurn}. */
+    public boolean turnsAreCrowded() {
+        return turns.areCrowded();
+    }
 }

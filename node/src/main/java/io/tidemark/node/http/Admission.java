@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the requests in progress and their memory. What does not fit gets a quick 503. Lookups first wait for a place: a refusal
@@ -33,10 +34,14 @@ final class Admission {
     private final MemoryBudget memory;
     private volatile long noneStalledNanos = System.nanoTime();
 
-    Admission(long heapBytes) {
+    Admission(long heapBytes, BooleanSupplier coresAreCrowded) {
         memory = new MemoryBudget(heapBytes);
         for (Lane lane : Lane.values()) {
-            lanes.put(lane, new Occupancy(new Places(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
+            lanes.put(
+                    lane,
+                    new Occupancy(
+                            new Places(lane.maxConcurrent(), lane == Lane.LOOKUP ? coresAreCrowded : () -> false),
+                            ConcurrentHashMap.newKeySet()));
         }
     }
 
@@ -52,7 +57,9 @@ final class Admission {
                     : CompletableFuture.completedFuture(false);
         }
         long now = System.nanoTime();
-        if (now - noneStalledNanos > BETWEEN_LOOKS_FOR_STALLS.toNanos() && !cutSlowest(occupancy.holders())) {
+        if (occupancy.places().areAllTaken()
+                && now - noneStalledNanos > BETWEEN_LOOKS_FOR_STALLS.toNanos()
+                && !cutSlowest(occupancy.holders())) {
             noneStalledNanos = now;
         }
         return occupancy.places().take(PATIENCE);
