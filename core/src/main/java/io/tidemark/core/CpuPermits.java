@@ -13,22 +13,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A turn is handed straight to the next thread. With a fair semaphore each waiter has to run before the next wakes.
  */
 final class CpuPermits {
-    private static final int WAITERS_OF_A_CROWDED_TURN = 4;
-
     private final Queue<CompletableFuture<?>> beginning = new ArrayDeque<>();
     // These go first, because others may be waiting for what they load.
     private final Queue<CompletableFuture<?>> resuming = new ArrayDeque<>();
     private final ThreadLocal<Boolean> holding = ThreadLocal.withInitial(() -> false);
-    private final int count;
     private int free;
 
     CpuPermits(int count) {
-        this.count = count;
         this.free = count;
-    }
-
-    synchronized boolean areCrowded() {
-        return beginning.size() + resuming.size() >= WAITERS_OF_A_CROWDED_TURN * count;
     }
 
     <T> T during(Supplier<T> work) {

@@ -205,9 +205,4 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         threads.shutdownNow();
         urgentThreads.shutdownNow();
     }
-
-    /** Whether plenty of threads are waiting to run {@link #inTurn}. */
-    public boolean turnsAreCrowded() {
-        return turns.areCrowded();
-    }
 }

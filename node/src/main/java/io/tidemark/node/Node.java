@@ -146,7 +146,6 @@ public final class Node implements AutoCloseable {
                 IcebergRoutes::errorReply,
                 metrics.registry());
         stops.push(http::close);
-        http.holdLookupsBackWhile(scheduler::turnsAreCrowded);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());
         Settings settings = scheduler.await(parsing);

@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the requests in progress and their memory. What does not fit gets a quick 503. Lookups first wait for a place: a refusal
@@ -34,14 +33,10 @@ final class Admission {
     private final MemoryBudget memory;
     private volatile long noneStalledNanos = System.nanoTime();
 
-    Admission(long heapBytes, BooleanSupplier coresAreCrowded) {
+    Admission(long heapBytes) {
         memory = new MemoryBudget(heapBytes);
         for (Lane lane : Lane.values()) {
-            lanes.put(
-                    lane,
-                    new Occupancy(
-                            new Places(lane.maxConcurrent(), lane == Lane.LOOKUP ? coresAreCrowded : () -> false),
-                            ConcurrentHashMap.newKeySet()));
+            lanes.put(lane, new Occupancy(new Places(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }
     }
 
@@ -57,9 +52,7 @@ final class Admission {
                     : CompletableFuture.completedFuture(false);
         }
         long now = System.nanoTime();
-        if (occupancy.places().areAllTaken()
-                && now - noneStalledNanos > BETWEEN_LOOKS_FOR_STALLS.toNanos()
-                && !cutSlowest(occupancy.holders())) {
+        if (now - noneStalledNanos > BETWEEN_LOOKS_FOR_STALLS.toNanos() && !cutSlowest(occupancy.holders())) {
             noneStalledNanos = now;
         }
         return occupancy.places().take(PATIENCE);

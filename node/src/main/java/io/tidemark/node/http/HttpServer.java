@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -31,7 +30,6 @@ public final class HttpServer implements AutoCloseable {
     private final Server jetty;
     private final ServerConnector connector;
     private final Dispatcher dispatcher;
-    private volatile BooleanSupplier coresAreCrowded = () -> false;
 
     /** Starts to listen. Each {@link Pool} gets its share of {@code heapBytes}. */
     public HttpServer(
@@ -48,11 +46,7 @@ public final class HttpServer implements AutoCloseable {
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);
         jetty = new Server(threads);
         connector = connector(jetty, address, security);
-        dispatcher = new Dispatcher(
-                new Guard(security.tokens()),
-                new Admission(heapBytes, () -> coresAreCrowded.getAsBoolean()),
-                errors,
-                metrics);
+        dispatcher = new Dispatcher(new Guard(security.tokens()), new Admission(heapBytes), errors, metrics);
         jetty.addConnector(connector);
         jetty.setHandler(new GracefulHandler(dispatcher));
         jetty.setErrorHandler((request, response, done) -> Failures.reportRefused(request, response, done, errors));
@@ -102,10 +96,6 @@ public final class HttpServer implements AutoCloseable {
     /** Adds to the 503 of a node that is starting. */
     public void explainStart(String note) {
         dispatcher.explainStart(note);
-    }
-
-    public void holdLookupsBackWhile(BooleanSupplier crowded) {
-        coresAreCrowded = crowded;
     }
 
     public void serve(List<Route> routes) {

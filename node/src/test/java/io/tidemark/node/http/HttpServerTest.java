@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -238,7 +237,7 @@ class HttpServerTest {
 
     @Test
     void placesGoToThoseWhoWaitInTheirOrderAndNotToOneWhoHasGivenUp() {
-        Places places = new Places(1, () -> false);
+        Places places = new Places(1);
         assertThat(places.tryTake()).isTrue();
         assertThat(places.take(Duration.ZERO).join()).isFalse();
         CompletableFuture<Boolean> first = places.take(Duration.ofHours(1));
@@ -253,19 +252,6 @@ class HttpServerTest {
         assertThat(places.tryTake()).isFalse();
         places.giveBack();
         assertThat(places.tryTake()).isTrue();
-    }
-
-    @Test
-    void crowdedCoresPutRequestsOffButRefuseNoneWhileThereArePlaces() {
-        AtomicBoolean crowded = new AtomicBoolean(true);
-        Places places = new Places(2, crowded::get);
-        CompletableFuture<Boolean> patient = places.take(Duration.ofHours(1));
-        assertThat(places.take(Duration.ZERO).join()).isTrue();
-        assertThat(patient).isNotDone();
-
-        crowded.set(false);
-        places.giveBack();
-        assertThat(patient).isCompletedWithValue(true);
     }
 
     @Test
