@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/lookups.md. "billion", "wide", "minio" and "covering" need 32 cores and 120 GB of memory,
+# Runs one experiment of docs/performance/lookups.md. "fresh", "billion", "wide", "minio" and "covering" need 32 cores and 120 GB of memory,
 # and the others 8 cores and 32 GB.
 # ROWS makes the table of "billion" or "wide" smaller.
-# Usage: lookups.sh billion|wide|minio|covering|delay|soak|standing|settling|tail|hot-key
+# Usage: lookups.sh fresh|billion|wide|minio|covering|delay|soak|standing|settling|tail|hot-key
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/dev/shm/tidemark-lookups}
@@ -27,6 +27,10 @@ generate() {
 }
 
 case $experiment in
+  fresh)
+    TIDEMARK_JAVA_OPTS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch" on_cluster lookup --store-delay --covering --rows 10000000 --server-jvm=-XX:+AlwaysPreTouch \
+      --keys-per-second 10000 --postcodes-per-second 0 --warm-seconds 39 --lookup-seconds 12 --windows hot,uniform,batches,overload,kill "$@"
+    ;;
   billion)
     generate --rows "${ROWS:-1000000000}"
     on_cluster lookup --data "$dir/data" --rows "${ROWS:-1000000000}" --node-arg=--cache-mib=640 --keys-per-second 5000 \

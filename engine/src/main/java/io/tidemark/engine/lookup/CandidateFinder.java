@@ -171,6 +171,7 @@ final class CandidateFinder {
             long bytes = all.stream().mapToLong(stored -> stored.run().bytes()).sum();
             steps.later()
                     .removeIf(stored -> stored.run().bytes() * RUNS_SEARCHED_FIRST_FOR_SIZE >= bytes
+                            && !filters.isComing(stored)
                             && steps.first().add(stored));
         }
         return steps;

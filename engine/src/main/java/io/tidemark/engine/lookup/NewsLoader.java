@@ -206,14 +206,16 @@ final class NewsLoader {
                                 && stored.run().rows() < smallRunRows);
                 room -= needed ? stored.run().bytes() : 0;
                 want(List.of(new RunId(index.id(), stored.id())), needed && room >= 0, ahead -> {
-                    ahead.scheduler().map(stored.run().shards(), PARALLEL_SHARDS, shard -> {
+                    Runnable load = () -> ahead.scheduler().map(stored.run().shards(), PARALLEL_SHARDS, shard -> {
                         if (shard.entries() > 0) {
                             ahead.runs().loadWhole(spec.layout(), shard);
                         }
                         return shard;
                     });
-                    if (ofRecordKey || spec.layout() == Layout.HASH) {
-                        new RunFilters(ahead, state.paths(), spec).prepare(stored);
+                    if (!ofRecordKey && spec.layout() != Layout.HASH) {
+                        load.run();
+                    } else {
+                        new RunFilters(ahead, state.paths(), spec).prepare(stored, load);
                     }
                 });
             }

@@ -50,12 +50,29 @@ record RunFilters(Readers readers, TablePaths table, IndexSpec index) {
         return readers.cache().ifPresent(keyOf(stored)) instanceof Entry entry && entry.filter() != null;
     }
 
-    /** Makes the filter now, if it has room and nobody has begun to. */
-    void prepare(StoredRun stored) {
+    /** Whether the filter is being made, so that the run will soon be cheap to rule out. */
+    boolean isComing(StoredRun stored) {
+        return price(stored.run()) < Long.MAX_VALUE
+                && isClaimed(entryOf(stored).probesLeft().get());
+    }
+
+    /** Runs the load, and then makes the filter, if it has room and nobody has begun to. */
+    void prepare(StoredRun stored, Runnable load) {
         AtomicLong probesLeft = entryOf(stored).probesLeft();
-        if (probesLeft.getAndSet(Long.MAX_VALUE) < Integer.MAX_VALUE) {
+        long before = probesLeft.getAndSet(Long.MAX_VALUE);
+        try {
+            load.run();
+        } catch (RuntimeException e) {
+            probesLeft.set(before);
+            throw e;
+        }
+        if (!isClaimed(before)) {
             make(keyOf(stored), stored.run(), probesLeft);
         }
+    }
+
+    private static boolean isClaimed(long probesLeft) {
+        return probesLeft > Integer.MAX_VALUE;
     }
 
     /** Those of the {@linkplain IndexSpec#entryRanges entries} of exact keys that the run may have. */
