@@ -4,9 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCache {
     private static final int ENTRY_OVERHEAD_BYTES = 160;
     private static final int HITS_EXPECTED = 8;
+    private static final int MOST_LOADS_AHEAD = 128;
     /** With a worker's default cache, a quarter of its heap. */
     private static final double JOB_BYTES_PER_CACHE_BYTE = 2;
 
@@ -26,12 +29,14 @@ public final class ReadCache {
     private final Map<CacheKey, CompletableFuture<Object>> loading;
 
     private final JobCache forJobs;
+    private final AtomicLong bytesOnTheirWay;
     private final @Nullable Set<CacheKey> ahead;
 
     public ReadCache(Scheduler scheduler, long budgetBytes) {
         this.scheduler = scheduler;
         this.loading = new ConcurrentHashMap<>();
         this.ahead = null;
+        this.bytesOnTheirWay = new AtomicLong();
         this.forJobs = new JobCache(scheduler, (long) (JOB_BYTES_PER_CACHE_BYTE * budgetBytes));
         this.values = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -48,6 +53,7 @@ public final class ReadCache {
         this.values = shared.values;
         this.loading = shared.loading;
         this.forJobs = shared.forJobs;
+        this.bytesOnTheirWay = shared.bytesOnTheirWay;
         this.ahead = ConcurrentHashMap.newKeySet();
     }
 
@@ -96,6 +102,22 @@ public final class ReadCache {
      */
     public ReadCache loadingAhead() {
         return new ReadCache(this);
+    }
+
+    /** Starts a load that nobody waits for, unless those of all tables would then hold over half the budget outside the cache. */
+    public Optional<CompletableFuture<?>> startIfRoom(long expectedBytes, Runnable load) {
+        long bytes = Math.max(expectedBytes, budgetBytes() / 2 / MOST_LOADS_AHEAD + 1);
+        if (bytesOnTheirWay.addAndGet(bytes) > budgetBytes() / 2) {
+            bytesOnTheirWay.addAndGet(-bytes);
+            return Optional.empty();
+        }
+        return Optional.of(scheduler.start(() -> {
+            try {
+                load.run();
+            } finally {
+                bytesOnTheirWay.addAndGet(-bytes);
+            }
+        }));
     }
 
     /** Removes what was got or put through this {@link #loadingAhead} view. */

@@ -2,6 +2,7 @@ package io.tidemark.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +27,20 @@ class ReadCacheTest {
         ahead.withdraw();
         assertThat(cache.<String>ifPresent(new Key(-1))).isNull();
         assertThat(full - cache.usedBytes()).isBetween(100_000L, 101_000L);
+    }
+
+    @Test
+    void loadsAheadShareHalfTheBudget() {
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            ReadCache cache = new ReadCache(scheduler, 1000);
+            CompletableFuture<Boolean> end = new CompletableFuture<>();
+            CompletableFuture<?> first =
+                    cache.loadingAhead().startIfRoom(300, end::join).orElseThrow();
+            assertThat(cache.loadingAhead().startIfRoom(300, () -> {})).isEmpty();
+
+            end.complete(true);
+            first.join();
+            assertThat(cache.loadingAhead().startIfRoom(300, () -> {})).isPresent();
+        }
     }
 }

@@ -28,8 +28,14 @@ import org.jspecify.annotations.Nullable;
 record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private static final int MOST_ROWS_TO_KEEP = 1 << 18;
     private static final int SHARE_OF_CACHE = 16;
+    private static final long BYTES_TO_LOAD_A_ROW = 512;
 
     private record Key(ParquetSource origin, IndexTerms terms, List<Column> carried) implements CacheKey {}
+
+    /** A guess at the heap that keeping them takes for a moment. */
+    static long bytesToLoad(ParquetSource file) {
+        return file.rows() > MOST_ROWS_TO_KEEP ? 0 : BYTES_TO_LOAD_A_ROW * file.rows();
+    }
 
     void forEach(ParquetSource file, KeyVisitor visitor) {
         Optional<KeyBatch> kept = keep(file);

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,6 @@ final class NewsLoader {
     private static final Logger LOG = LoggerFactory.getLogger(NewsLoader.class);
     private static final int SHARE_OF_CACHE_FOR_RUNS = 3;
     private static final int SHARE_OF_CACHE_FOR_DELETES = 16;
-    private static final int MOST_AT_ONCE = 64;
     private static final int PARALLEL_SHARDS = 4;
 
     /** Most deletes are of recent rows, and no look may pass over all files. */
@@ -66,7 +64,6 @@ final class NewsLoader {
     private final BusyIndexes busy;
     private final long smallRunRows;
     private final AtomicBoolean looking = new AtomicBoolean();
-    private final AtomicInteger loading = new AtomicInteger();
     private final AtomicReference<@Nullable TableState> loaded = new AtomicReference<>();
     private volatile Seen seen = new Seen(0, Map.of());
 
@@ -121,7 +118,7 @@ final class NewsLoader {
                         () -> loaded.updateAndGet(other -> other != null && other.instant() > instant ? other : null));
     }
 
-    private static void attempt(Runnable work) {
+    static void attempt(Runnable work) {
         try {
             JobCosts.of("LoadNews", () -> {
                 work.run();
@@ -167,7 +164,11 @@ final class NewsLoader {
             long room = readers.cache().budgetBytes() / SHARE_OF_CACHE_FOR_DELETES;
             for (DeleteLogShard shard : state.tail().log().shards().reversed()) {
                 room -= shard.slice().length();
-                want(List.of(shard.slice()), room >= 0, ahead -> ahead.deletes().loadWhole(shard));
+                want(
+                        List.of(shard.slice()),
+                        room >= 0,
+                        2 * shard.slice().length(),
+                        ahead -> ahead.deletes().loadWhole(shard));
             }
         }
 
@@ -185,7 +186,11 @@ final class NewsLoader {
                 }
             }
             if (!fresh.isEmpty()) {
-                want(fresh, true, ahead -> ahead.vectors().readAll(fresh, ahead.scheduler()));
+                want(
+                        fresh,
+                        true,
+                        2 * fresh.stream().mapToLong(Slice::length).sum(),
+                        ahead -> ahead.vectors().readAll(fresh, ahead.scheduler()));
             }
         }
 
@@ -205,19 +210,24 @@ final class NewsLoader {
                                 && tailed.holds(index, stored)
                                 && stored.run().rows() < smallRunRows);
                 room -= needed ? stored.run().bytes() : 0;
-                want(List.of(new RunId(index.id(), stored.id())), needed && room >= 0, ahead -> {
-                    Runnable load = () -> ahead.scheduler().map(stored.run().shards(), PARALLEL_SHARDS, shard -> {
-                        if (shard.entries() > 0) {
-                            ahead.runs().loadWhole(spec.layout(), shard);
-                        }
-                        return shard;
-                    });
-                    if (!ofRecordKey && spec.layout() != Layout.HASH) {
-                        load.run();
-                    } else {
-                        new RunFilters(ahead, state.paths(), spec).prepare(stored, load);
-                    }
-                });
+                want(
+                        List.of(new RunId(index.id(), stored.id())),
+                        needed && room >= 0,
+                        stored.run().bytes(),
+                        ahead -> {
+                            Runnable load =
+                                    () -> ahead.scheduler().map(stored.run().shards(), PARALLEL_SHARDS, shard -> {
+                                        if (shard.entries() > 0) {
+                                            ahead.runs().loadWhole(spec.layout(), shard);
+                                        }
+                                        return shard;
+                                    });
+                            if (!ofRecordKey && spec.layout() != Layout.HASH) {
+                                load.run();
+                            } else {
+                                new RunFilters(ahead, state.paths(), spec).prepare(stored, load);
+                            }
+                        });
             }
         }
 
@@ -231,7 +241,7 @@ final class NewsLoader {
             }
             for (long id : index.coverage().debt()) {
                 if (state.file(id) instanceof DataFile file && !file.removed()) {
-                    want(List.of(new DebtId(index.id(), id)), true, ahead -> {
+                    want(List.of(new DebtId(index.id(), id)), true, FileEntries.bytesToLoad(file.source()), ahead -> {
                         var unused = new FileEntries(ahead, spec.terms(), spec.carried()).keep(file.source());
                     });
                 }
@@ -245,22 +255,14 @@ final class NewsLoader {
             return loads.containsKey(subject);
         }
 
-        private void want(List<?> subjects, boolean worthBeginning, Consumer<Readers> work) {
-            if (keep(subjects.getFirst()) || !worthBeginning || loading.get() >= MOST_AT_ONCE) {
-                return;
+        private void want(List<?> subjects, boolean worthBeginning, long bytes, Consumer<Readers> work) {
+            if (!keep(subjects.getFirst()) && worthBeginning) {
+                Readers ahead = readers.loadingAhead();
+                ahead.cache()
+                        .startIfRoom(bytes, () -> attempt(() -> work.accept(ahead)))
+                        .map(done -> new Load(done, ahead.cache()))
+                        .ifPresent(load -> subjects.forEach(subject -> loads.put(subject, load)));
             }
-            Readers ahead = readers.loadingAhead();
-            loading.incrementAndGet();
-            Load load = new Load(
-                    readers.scheduler().start(() -> {
-                        try {
-                            attempt(() -> work.accept(ahead));
-                        } finally {
-                            loading.decrementAndGet();
-                        }
-                    }),
-                    ahead.cache());
-            subjects.forEach(subject -> loads.put(subject, load));
         }
     }
 }

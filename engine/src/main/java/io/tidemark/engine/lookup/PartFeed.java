@@ -1,8 +1,6 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.JobCosts;
 import io.tidemark.core.ReadCache;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.parquet.ParquetSource;
@@ -23,18 +21,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * While an index is busy, takes each new part from the sequencer into the caches. The sequencer has read the part a round trip
  * before it commits it, so lookups find it ready, and the store is not asked.
  */
 final class PartFeed {
-    private static final Logger LOG = LoggerFactory.getLogger(PartFeed.class);
-    private static final int MOST_AT_ONCE = 16;
     private static final int MOST_TRACKED = 8192;
 
     /** @param seenAt an instant before its commit */
@@ -45,7 +38,6 @@ final class PartFeed {
     private final TableViews views;
     private final BusyIndexes busy;
     private final AtomicBoolean running = new AtomicBoolean();
-    private final AtomicInteger preparing = new AtomicInteger();
     private volatile long restingUntilNanos;
 
     PartFeed(Readers readers, TableSource source, TableViews views, BusyIndexes busy) {
@@ -111,22 +103,13 @@ final class PartFeed {
     }
 
     private void startToPrepare(ComingPart coming, Readers ahead) {
-        if (preparing.get() < MOST_AT_ONCE) {
-            preparing.incrementAndGet();
-            readers.scheduler().start(() -> {
-                try {
-                    JobCosts.of("PrepareParts", () -> prepare(coming, ahead));
-                } catch (TidemarkException e) {
-                    LOG.debug("Cannot prepare a part; lookups load what they need, and report their own errors", e);
-                } finally {
-                    preparing.decrementAndGet();
-                }
-            });
-        }
+        long bytes = coming.bytes().length
+                + (coming.part().data() instanceof ParquetSource file ? FileEntries.bytesToLoad(file) : 0);
+        var unused = ahead.cache().startIfRoom(bytes, () -> NewsLoader.attempt(() -> prepare(coming, ahead)));
     }
 
     /** @param ahead for what is of use only while the tail has the part */
-    private Part prepare(ComingPart coming, Readers ahead) {
+    private void prepare(ComingPart coming, Readers ahead) {
         Part part = coming.part();
         Readers lasting = readers.having(coming.location(), coming.bytes());
         Readers atHand = ahead.having(coming.location(), coming.bytes());
@@ -154,6 +137,5 @@ final class PartFeed {
                 }
             }
         }
-        return part;
     }
 }

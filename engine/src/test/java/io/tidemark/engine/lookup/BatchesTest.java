@@ -1,10 +1,12 @@
 package io.tidemark.engine.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.tidemark.engine.liveness.Address;
 import java.util.ArrayList;
 import java.util.List;
-import io.tidemark.engine.liveness.Address;
+import org.junit.jupiter.api.Test;
+
 class BatchesTest {
     @Test
     void noTwoBatchesShareAFileThatHasFewOfTheirRows() {

@@ -49,12 +49,7 @@ public record IndexSpec(
 
     /** Whether this index's keys are byte for byte those that commits carry. */
     public boolean encodesKeyOf(Schema schema) {
-        List<Column> values = terms().values();
-        boolean same = values.size() == schema.key().size();
-        for (int i = 0; same && i < values.size(); i++) {
-            same = values.get(i).id() == schema.key().get(i);
-        }
-        return same;
+        return terms().encode(schema.key());
     }
 
     public boolean covering() {

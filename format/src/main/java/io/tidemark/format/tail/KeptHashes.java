@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
-/** The hashes of the last key sets that a sequencer has read or written for a commit. */
+/** The hashes of the last key sets that a sequencer has read or written for a commit, and its parts that are about to commit. */
 public final class KeptHashes implements FreshHashes {
     /** Several seconds of commits at peak ingest. */
     private static final long MOST_BYTES = 16 << 20;

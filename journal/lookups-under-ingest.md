@@ -1,0 +1,65 @@
+# Lookups under ingest
+
+**The problem.** With [no store in the check of freshness](fresh-reads-with-no-store.md), a covered key lookup of a quiet table took 1.5 ms. Under the standard ingest its p99 was 212 ms, a core answered about 750 a second, and overload made that worse.
+
+Unless a figure says otherwise, it is from one run on a busy Xeon virtual machine, with two servers on two cores, the worker and the load on two more, 2 million rows and S3's delay.
+
+## The roofline
+
+A request costs Jetty and the kernel about 45 µs there, and its JSON 15. A roll call costs about 250 µs for each node that is asked, so it must be shared. One entry in memory is a few cache misses, and one in a stored block about 30 µs.
+So a core could answer 10,000 a second. For a p99 of 10 ms, fewer than one lookup in a hundred may wait for the store, while everything that lookups read is replaced again and again:
+
+| What is new | How often | What spares the lookup |
+| --- | --- | --- |
+| A commit's keys and entries | 6.7 a second | The sequencer has read them a round trip before it commits. Busy servers wait there for them. |
+| A named file, which has no entries | Every 3 s | The sequencer tells of it before it reads its keys, which is four round trips ahead. |
+| A merged run | Two a second | A key in the tail needs none, since its entry is kept by file and row. For others the merge's inputs stand in. |
+| Deletes, and a compaction's run | Each minute | They are loaded whole, at once. Lookups do wait for that. |
+| A followed table's files | Each commit | A lookup with a lag reads the last state whose news are loaded. |
+
+## What each change gained
+
+| Change | Gain |
+| --- | --- |
+| Decode only the sought keys of a block. The first field's columns narrow the range one after another. | From about 105 µs a block to 30, by samples. What is left are passes over its lengths and ordinals. |
+| Bloom filters for sorted runs too | A uniform key had read 5.7 blocks. A filter leaves only the runs that have the key. |
+| Remember a hot key's last entry in each file | A lookup at an older instant had decoded and sorted all its versions. Not timed alone. |
+| Choose columns once for each shape of request, and runs once for each state. No digest for a token that is never sent, no pattern compiled, no route matched twice. | Each was 1 to 4% of the samples. |
+| A roll call waits up to 1 ms for more readers, but only after one that was shared | From 10% of the samples outside the compiler to 5%, though with 32 callers in place of 16 |
+| Parts from the sequencer, and runs loaded ahead | With the rows above, p99 of hot keys from 151 ms at 600 a second to 49 at 500 |
+| Deletes loaded ahead, stand-ins, and dead values withdrawn from the cache | Waits for data fell from 58% of all waiting to 7%. The rest is for roll calls. |
+| A new file's footer, or all of a small one, for an index that covers nothing | p50 of hot whole rows from 106 ms on three servers to 4 on two. Their p99 stays near 100 ms, since that read has no head start. |
+
+## Wrong guesses
+
+- **We loaded values ahead, and the cache threw them out.** After 80 s it was full of dead runs that had once been popular, and Caffeine admits by past hits. So values loaded ahead are credited with hits, and their loader withdraws them.
+- **Our first figures measured the compiler.** A server that is saturated from its start took 2,400 µs a lookup, and still 600 after 80 s, since its compiler got a fifth of a core. After a gentle minute the same code took 220 to 250.
+- **ZGC starts when nine tenths of the heap are full.** One run stalled on allocation, under a wall-clock profiler, and 500 lookups a second then waited for up to 38 s. Another had 11 stalls under overload. Nodes now aim at three quarters, and the next overload had none.
+
+## Other designs
+
+| Option | Verdict |
+| --- | --- |
+| A cache of answers, checked against the tail (on paper) | It does nothing for uniform keys, and deletes by position, repairs and purges would each need a rule. |
+| A cache of decoded blocks (on paper) | It takes 80 bytes a row in place of 22, and does nothing for an index that fits only the disk. |
+| Smaller blocks (on paper) | The directories of 30 billion rows would take gigabytes. |
+| Fetch a commit's entries when its slot arrives (on paper) | Every lookup would wait a few ms for each commit, and 60 ms for a named file. |
+
+## Overload
+
+A refusal costs about as much as an answer, and refused callers come straight back. These are answers a second of one server, for callers that never pause.
+
+| | 32 callers | 1,500 | 4,000 |
+| --- | ---: | ---: | ---: |
+| Refuse at once. Its code was not all compiled. | 2,250 | 470 | |
+| **Wait half a second for a place, with no thread** | 6,780 | 3,470, then 4,790 | 3,740 |
+| Also wait while the cores are crowded. Commit "Hold lookups in their queue while the cores are crowded". | 6,220 | 4,040, then 4,940 | 3,740 |
+
+We had blamed the 512 threads for the rest of the loss, but the last line took 310 µs a lookup against 307, so we took it out.
+
+## Left
+
+**A cold wide row** still has a p99 of over 300 ms. In the [model of its three rounds](maps-of-pages.md#a-cold-lookup), sending the first two twice gives 242 ms for 37 requests, and also repeating pieces every 36 ms gives 203 for 46.
+The real lookup takes 15 to 50 ms more than the model. So only the second would meet 250 ms, and it would pass 4 MB a row and meet S3's limit on requests sooner. We built neither.
+
+**Pages that are read twice.** Batches now end between files, so an answer in address order with few rows in each file reads no page twice. One that is dense in an unmapped file, or in the index's order, still can.
