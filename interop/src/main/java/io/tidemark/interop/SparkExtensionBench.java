@@ -29,6 +29,7 @@ final class SparkExtensionBench implements Callable<Integer> {
     private static final String COLUMNS =
             "shipment_id, event_seq, postcode, status, event_time, depot_id, weight_grams";
     private static final int DAYS = EventTables.DAYS;
+    private static final int WARM_UPS = 15;
 
     /** All merge on read. Hudi has its own record index and no extension. */
     enum Format {
@@ -109,10 +110,7 @@ final class SparkExtensionBench implements Callable<Integer> {
                         ? client.followDelta(
                                 "events", lake.resolve("events").toUri().toString(), null)
                         : client.follow("events", "lake", "db.events", null);
-                table.createIndex(IndexDefinition.of("id", "shipment_id").layout(Layout.HASH))
-                        .awaitReady();
-                table.createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
-                compare(new Contestant("stock", stock, null), new Contestant("extended", extended, cluster));
+                compare(table, new Contestant("stock", stock, null), new Contestant("extended", extended, cluster));
             } finally {
                 cluster.down();
             }
@@ -155,30 +153,50 @@ final class SparkExtensionBench implements Callable<Integer> {
                 .formatted(format.table, format.definition, DAYS * dayFiles, COLUMNS));
     }
 
-    private void compare(Contestant stock, Contestant extended) {
+    private void compare(Table table, Contestant stock, Contestant extended) {
         String from = " FROM " + format.table;
-        IntFunction<String> postcode =
-                round -> "SELECT *" + from + " WHERE postcode = '" + EventTables.postcode(150_000 + round) + "'";
-        IntFunction<String> join =
-                _ -> "SELECT t.*" + from + " t JOIN " + side(stock.spark, keys) + " s ON t.shipment_id = s.shipment_id";
-        // A scan warms its code up within one query, and a server does not.
-        for (int round = 100; round < 108; round++) {
-            extended.spark.sql(postcode.apply(round));
-            extended.spark.sql(join.apply(round));
-        }
-        query("postcode", stock, extended, postcode);
-        query("join", stock, extended, join);
-        query("no_index", stock, extended, round -> "SELECT count(*)" + from + " WHERE weight_grams = " + (round + 7));
-        String large = side(stock.spark, 200_000);
+        String join = from + " t JOIN %s s ON t.shipment_id = s.shipment_id";
+        table.createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
         query(
-                "large_side",
+                "postcode",
                 stock,
                 extended,
-                _ -> "SELECT sum(t.depot_id)" + from + " t JOIN " + large + " s ON t.shipment_id = s.shipment_id");
+                WARM_UPS,
+                round -> "SELECT *" + from + " WHERE postcode = '" + EventTables.postcode(150_000 + round) + "'");
+        table.createIndex(IndexDefinition.of("covering", "shipment_id").including("status", "event_time"))
+                .awaitReady();
+        query(
+                "covered_join",
+                stock,
+                extended,
+                WARM_UPS,
+                _ -> "SELECT t.shipment_id, t.status, t.event_time" + join.formatted(side(stock.spark, keys)));
+        table.index("covering").drop();
+        table.createIndex(IndexDefinition.of("id", "shipment_id").layout(Layout.HASH))
+                .awaitReady();
+        query("join", stock, extended, WARM_UPS, _ -> "SELECT t.*" + join.formatted(side(stock.spark, keys)));
+        String large = side(stock.spark, 200_000);
+        query("large_side", stock, extended, 1, _ -> "SELECT sum(t.depot_id)" + join.formatted(large));
+        query(
+                "no_index",
+                stock,
+                extended,
+                3,
+                round -> "SELECT count(*)" + from + " WHERE weight_grams = " + (round + 7));
+        query(
+                "common_postcode",
+                stock,
+                extended,
+                1,
+                _ -> "SELECT sum(depot_id)" + from + " WHERE postcode = '" + EventTables.postcode(0) + "'");
         timeMerges(extended, List.of(stock, extended));
     }
 
-    private void query(String name, Contestant stock, Contestant extended, IntFunction<String> text) {
+    /** @param warmUps of the extended Spark alone, since a scan warms its code up within one query */
+    private void query(String name, Contestant stock, Contestant extended, int warmUps, IntFunction<String> text) {
+        for (int round = rounds; round < rounds + warmUps; round++) {
+            extended.spark.sql(text.apply(round));
+        }
         for (int round = -1; round < rounds; round++) {
             String sql = text.apply(round);
             boolean timed = round >= 0;

@@ -225,6 +225,27 @@ class SparkExtensionTest {
     }
 
     @Test
+    void sparksChangesOfCaseLieWithinAnIndexesForEveryLetter() {
+        extended.sql(
+                "CREATE TABLE lake.db.letters USING iceberg AS SELECT * FROM (SELECT id, concat('a', decode(unhex(lpad(hex(id), 8, '0')), 'UTF-32')) x "
+                        + "FROM range(131072) WHERE id NOT BETWEEN 55296 AND 57343) WHERE substr(upper(x), 2) <> substr(lower(x), 2)");
+        Table table = cluster.client.follow("letters", "lake", "db.letters", null);
+        for (String term : List.of("upper(x)", "lower(x)", "id")) {
+            table.createIndex(IndexDefinition.of(term.replace("(x)", ""), term)).awaitReady();
+        }
+        awaitHelp(extended, "lake.db.letters");
+        for (String function : List.of("upper", "lower")) {
+            for (int part = 0; part < 7; part++) {
+                String missed =
+                        "SELECT s.x FROM (SELECT * FROM lake.db.letters WHERE pmod(id, 7) = %d) s ANTI JOIN lake.db.letters t ON %2$s(t.x) = %2$s(s.x) AND hex(t.x) = hex(s.x)"
+                                .formatted(part, function);
+                assertThat(explain(extended, missed)).contains("index " + function);
+                assertThat(extended.sql(missed).rows()).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void timeTravelAndBranchesReadTheirOwnSnapshots() {
         awaitHelp(extended, Kind.COPIED.table);
         both("ALTER TABLE lake.db.copied CREATE TAG earlier");

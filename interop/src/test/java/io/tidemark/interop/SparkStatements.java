@@ -42,6 +42,7 @@ final class SparkStatements {
             Map.entry("parcels", "SELECT id FROM $t WHERE array_contains(parcels.barcode, 'b#')"),
             Map.entry("parcels", "SELECT parcels FROM $t WHERE exists(parcels, p -> p.barcode = 'b#' AND p.grams > 0)"),
             Map.entry("id", "SELECT * FROM $t t JOIN $s s ON t.id = s.k"),
+            Map.entry("id", "SELECT * FROM $t JOIN $s ON id = k AND region = concat('r ', pmod(k, 2)) WHERE k > 5"),
             Map.entry("id", "SELECT s.k, t.code FROM $s s LEFT JOIN $t t ON t.id = s.k AND t.slot > 0"),
             Map.entry("id", "SELECT s.k, t.who.town FROM $t t RIGHT JOIN $s s ON t.id = s.k + 1"),
             Map.entry("id", "SELECT k FROM $s s ANTI JOIN $t t ON t.id = s.k"),

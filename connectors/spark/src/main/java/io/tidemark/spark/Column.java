@@ -1,6 +1,5 @@
 package io.tidemark.spark;
 
-import java.util.UUID;
 import io.tidemark.connector.Field;
 import java.util.List;
 import java.util.Map;

@@ -16,6 +16,7 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Partitioning;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.common.DynMethods;
 import org.apache.iceberg.spark.SparkUtil;
 import org.apache.iceberg.types.Type;
@@ -93,7 +94,8 @@ final class IcebergScan implements SourceScan<FileScanTask> {
         if (snapshot == null) {
             throw new NoIndex("the table is empty");
         }
-        return PlanRequest.of(source(), snapshot, table().snapshot(snapshot).manifestListLocation(), filter);
+        return PlanRequest.of(source(), snapshot, table().snapshot(snapshot).manifestListLocation(), filter)
+                .withNameMapping(table().properties().getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, ""));
     }
 
     @Override

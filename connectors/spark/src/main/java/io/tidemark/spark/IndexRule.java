@@ -7,12 +7,15 @@ import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.connector.catalog.TableCapability;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces scans by the rows that an index finds. It is the optimizer's last rule, so the source has already fixed the snapshot,
  * the files and a write's checks for conflicts, and none of those changes. Every filter and join stays in the plan.
  */
 final class IndexRule extends Rule<LogicalPlan> {
+    private static final Logger LOG = LoggerFactory.getLogger(IndexRule.class);
     private static final TreeNodeTag<Boolean> DONE = new TreeNodeTag<>("tidemark.done");
 
     @Override
@@ -21,7 +24,12 @@ final class IndexRule extends Rule<LogicalPlan> {
         if (plan.getTagValue(DONE).isDefined() || plan instanceof Subquery || isPlannedAgain(plan)) {
             return plan;
         }
-        LogicalPlan narrowed = Narrowing.everywhere(plan);
+        LogicalPlan narrowed = plan;
+        try {
+            narrowed = Narrowing.everywhere(plan);
+        } catch (RuntimeException | LinkageError e) {
+            LOG.warn("Cannot use indexes for this query", e);
+        }
         narrowed.setTagValue(DONE, true);
         return narrowed;
     }

@@ -157,7 +157,8 @@ final class IndexedScan<F> {
     }
 
     private LogicalPlan noted(LogicalPlan replacement, List<String> indexes, String gain) {
-        return Explanation.note(
-                replacement, List.of(scan.name() + ": index " + String.join(", ", indexes) + ": " + gain));
+        String line = scan.name() + ": index " + String.join(", ", indexes) + ": " + gain;
+        LOG.info("{}", line);
+        return Explanation.note(replacement, List.of(line));
     }
 }

@@ -99,9 +99,20 @@ final class Narrowing {
         SmallSide side = new SmallSide(subquery.plan());
         Demand.Keys keys = new Demand.Keys(side, subquery.plan().output().head(), false);
         LogicalPlan narrowed = push(filter, List.of(new Demand(subject, keys, true)));
-        return narrowed == filter
-                ? filter
-                : Scala.rewrite(narrowed, part -> part == subquery ? subquery.withNewPlan(side.pinned()) : part);
+        if (narrowed == filter) {
+            return filter;
+        }
+        // Spark evaluates only one of the subqueries that share an id, and the others have not been pinned to these
+        // rows.
+        Expression pinned = subquery.copy(
+                side.pinned(),
+                subquery.outerAttrs(),
+                NamedExpression.newExprId(),
+                subquery.joinCond(),
+                subquery.hint(),
+                subquery.mayHaveCountBug(),
+                subquery.needSingleJoin());
+        return Scala.rewrite(narrowed, part -> part == subquery ? pinned : part);
     }
 
     private static Stream<Demand> demandsOf(Filter filter, boolean fresh) {

@@ -95,7 +95,7 @@ final class ReplyRows {
                 return group -> group.getFieldRepetitionCount(at) == 0 ? null : present.from(group);
             }
         }
-        throw new NoIndex("a field that the query reads has been dropped since");
+        throw new NoIndex("the query reads a field that Tidemark lacks");
     }
 
     private static Getter nested(GroupType type, int at, Column column) {

@@ -2,6 +2,7 @@ package io.tidemark.spark;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -21,6 +22,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.SerializeFromObject;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.execution.LogicalRDD;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,8 @@ final class SmallSide {
     private static final double ALWAYS_SMALL_BYTES = 10 << 20;
     /** This much of the large scan is the most that a vain attempt may read. */
     private static final double SHARE_OF_SCAN = 0.02;
+
+    private static final double GUESSED_PARTITION_BYTES = 256 << 10;
 
     private final LogicalPlan plan;
     private @Nullable List<InternalRow> rows;
@@ -50,19 +54,24 @@ final class SmallSide {
 
     /** Leaves of unknown size count for nothing. */
     static double bytesRead(LogicalPlan plan) {
-        return leaves(plan)
-                .filter(SmallSide::hasSize)
-                .mapToDouble(leaf -> leaf.stats().sizeInBytes().toDouble())
-                .sum();
+        return leaves(plan).flatMapToDouble(leaf -> sizeOf(leaf).stream()).sum();
     }
 
     private static Stream<LogicalPlan> leaves(LogicalPlan plan) {
         return Scala.nodes(plan).filter(node -> node.children().isEmpty());
     }
 
-    private static boolean hasSize(LogicalPlan leaf) {
-        return !leaf.isStreaming()
-                && leaf.stats().sizeInBytes().toDouble() < (double) leaf.conf().defaultSizeInBytes();
+    private static OptionalDouble sizeOf(LogicalPlan leaf) {
+        double bytes = leaf.isStreaming()
+                ? Double.MAX_VALUE
+                : leaf.stats().sizeInBytes().toDouble();
+        boolean known = bytes < (double) leaf.conf().defaultSizeInBytes();
+        // A stream's batch has no size, and the source that Delta's MERGE has stored has that of its inputs.
+        if (leaf instanceof LogicalRDD batch
+                && (!known || batch.rdd().getStorageLevel().isValid())) {
+            return OptionalDouble.of(Math.min(bytes, batch.rdd().getNumPartitions() * GUESSED_PARTITION_BYTES));
+        }
+        return known ? OptionalDouble.of(bytes) : OptionalDouble.empty();
     }
 
     /** The join computes the key again, and a user's function might then give another. */
@@ -113,7 +122,8 @@ final class SmallSide {
         if (bytesRead(core) > Math.max(ALWAYS_SMALL_BYTES, scanBytes * SHARE_OF_SCAN) || knownRows(core) > maxRows) {
             return Optional.empty();
         }
-        if (!leaves(core).allMatch(SmallSide::hasSize) && !Scala.nodes(core).allMatch(SmallSide::streams)) {
+        if (!leaves(core).allMatch(leaf -> sizeOf(leaf).isPresent())
+                && !Scala.nodes(core).allMatch(SmallSide::streams)) {
             throw new NoIndex("the size of the other side is unknown");
         }
         return FewRows.of(core, maxRows);
