@@ -246,6 +246,24 @@ class SparkExtensionTest {
     }
 
     @Test
+    void severalTasksWriteTheDeleteFilesOfScatteredRowsAndNoMoreFiles() {
+        both("SET spark.sql.adaptive.enabled=true");
+        both("CREATE TABLE lake.db.scattered USING iceberg TBLPROPERTIES (" + ON_READ
+                + ") AS SELECT id, 0 v FROM range(0, 2000, 1, 20)");
+        cluster.client
+                .follow("scattered", "lake", "db.scattered", null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
+        awaitHelp(extended, "lake.db.scattered");
+        String merge =
+                "MERGE INTO lake.db.scattered t USING (SELECT id * 70 id, 1 v FROM range(40)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
+        assertThat(extended.sql("EXPLAIN " + merge).rows().toString()).contains("REPARTITION_BY_NUM");
+        both(merge);
+        both("SELECT * FROM lake.db.scattered");
+        both("SELECT content, record_count FROM lake.db.scattered.files");
+    }
+
+    @Test
     void timeTravelAndBranchesReadTheirOwnSnapshots() {
         awaitHelp(extended, Kind.COPIED.table);
         both("ALTER TABLE lake.db.copied CREATE TAG earlier");

@@ -26,7 +26,7 @@ final class IndexRule extends Rule<LogicalPlan> {
         }
         LogicalPlan narrowed = plan;
         try {
-            narrowed = Narrowing.everywhere(plan);
+            narrowed = DeleteWriters.spread(Narrowing.everywhere(plan));
         } catch (RuntimeException | LinkageError e) {
             LOG.warn("Cannot use indexes for this query", e);
         }
