@@ -3,6 +3,7 @@ package io.tidemark.core;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -45,20 +46,59 @@ public record Envelope(String magic, int version) {
 
     /** Checks the bytes and returns a little-endian view of the body. */
     public ByteBuffer open(byte[] sealed, String location) {
-        int end = sealed.length - Integer.BYTES;
-        if (!begins(sealed)) {
+        check(sealed, isIntact(sealed), location);
+        return ByteBuffer.wrap(sealed)
+                .slice(HEADER_BYTES, sealed.length - OVERHEAD_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Sealed bytes that are too many to hold. */
+    public interface Source {
+        void read(long offset, int length, byte[] target, int targetOffset);
+    }
+
+    /**
+     * Shows the body through a window. What the reader leaves of one begins the next, and it is told which is the last. The
+     * bytes have been checked only once this returns.
+     */
+    public void openInWindows(
+            Source source, long length, int windowBytes, String location, BiConsumer<ByteBuffer, Boolean> reader) {
+        ByteBuffer window = ByteBuffer.allocate(windowBytes).order(ByteOrder.LITTLE_ENDIAN);
+        CRC32C crc = new CRC32C();
+        byte[] start = new byte[OVERHEAD_BYTES];
+        long end = length - Integer.BYTES;
+        for (long offset = 0; offset < end; ) {
+            int kept = window.position();
+            int count = (int) Math.min(window.remaining() - Integer.BYTES, end - offset);
+            boolean last = offset + count == end;
+            source.read(offset, last ? count + Integer.BYTES : count, window.array(), kept);
+            crc.update(window.array(), kept, count);
+            if (offset == 0) {
+                window.get(0, start);
+            }
+            if (last) {
+                check(start, window.getInt(kept + count) == (int) crc.getValue(), location);
+            }
+            if (begins(start) && start[HEADER_BYTES - 1] == version) {
+                reader.accept(window.limit(kept + count).position(offset == 0 ? HEADER_BYTES : 0), last);
+                window.compact();
+            }
+            offset += count;
+        }
+    }
+
+    private void check(byte[] start, boolean intact, String location) {
+        if (!begins(start)) {
             throw new DamagedObjectException(location, "it does not start with " + magic);
         }
-        ByteBuffer bytes = ByteBuffer.wrap(sealed).order(ByteOrder.LITTLE_ENDIAN);
-        if (!isIntact(sealed)) {
+        if (!intact) {
             throw new DamagedObjectException(location, "its checksum does not match");
         }
-        int found = Byte.toUnsignedInt(sealed[magic.length()]);
+        int found = Byte.toUnsignedInt(start[magic.length()]);
         if (found != version) {
             throw ErrorCode.INTERNAL.error("Cannot read " + location + ": it has format version " + found
                     + " and this release reads version " + version + ". Upgrade Tidemark.");
         }
-        return bytes.slice(HEADER_BYTES, end - HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Whether the checksum of an envelope of any kind matches. */

@@ -2,7 +2,11 @@ package io.tidemark.format.vector;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
+import io.tidemark.core.HeapRoom;
+import io.tidemark.core.HighWater;
 import io.tidemark.format.sort.StableOrder;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -20,6 +24,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class DeletionVector {
     public static final DeletionVector EMPTY = new DeletionVector(PackedLongs.EMPTY, PackedLongs.EMPTY);
+
+    static final int WINDOW_BYTES = 4 << 20;
 
     private static final Envelope ENVELOPE = new Envelope("TMKV", 1);
 
@@ -106,18 +112,28 @@ public final class DeletionVector {
     }
 
     public static DeletionVector decode(byte[] sealed, String location) {
-        ByteBuffer body = ENVELOPE.open(sealed, location);
-        try {
-            int count = (int) Objects.checkIndex(Varints.read(body), body.remaining());
-            long base = Varints.read(body);
-            Appender all = new Appender(EMPTY, 0);
-            for (int i = 0; i < count; i++) {
-                all.add(Math.toIntExact(all.last + 1L + Varints.read(body)), base + Varints.read(body));
-            }
-            return all.finish();
-        } catch (RuntimeException e) {
-            throw new DamagedObjectException(location, "it holds a malformed deletion vector", e);
+        Decoder decoder = new Decoder(location);
+        decoder.take(ENVELOPE.open(sealed, location), true);
+        return decoder.all.finish();
+    }
+
+    /** A long vector is never held in its stored form, which can be twenty times as large as the decoded one. */
+    static DeletionVector read(ObjectStore store, Slice slice) {
+        if (slice.length() <= WINDOW_BYTES) {
+            return decode(store.read(slice), slice.location());
         }
+        Decoder decoder = new Decoder(slice.location());
+        HighWater memory = new HighWater(new HeapRoom("one file's deleted rows"));
+        ENVELOPE.openInWindows(
+                (offset, length, target, at) -> store.read(slice.slice(offset, length), null, target, at),
+                slice.length(),
+                WINDOW_BYTES,
+                slice.location(),
+                (window, last) -> {
+                    decoder.take(window, last);
+                    memory.reach(decoder.all.finish().memoryBytes());
+                });
+        return decoder.all.finish();
     }
 
     private void forEachStoredNumber(LongConsumer numbers) {
@@ -149,6 +165,37 @@ public final class DeletionVector {
 
     private boolean isAt(int place, int position) {
         return place < size() && position(place) == position;
+    }
+
+    private static final class Decoder {
+        private static final int LONGEST_ROW_BYTES = 20;
+
+        private final Appender all = new Appender(EMPTY, 0);
+        private final String location;
+        private long rowsLeft = -1;
+        private long base;
+
+        Decoder(String location) {
+            this.location = location;
+        }
+
+        /** Leaves the bytes of a row that may go on in the next window. */
+        void take(ByteBuffer body, boolean last) {
+            try {
+                if (rowsLeft < 0) {
+                    rowsLeft = Objects.checkIndex(Varints.read(body), 1L << 31);
+                    base = Varints.read(body);
+                }
+                for (; rowsLeft > 0 && (last || body.remaining() >= LONGEST_ROW_BYTES); rowsLeft--) {
+                    all.add(Math.toIntExact(all.last + 1L + Varints.read(body)), base + Varints.read(body));
+                }
+                if (rowsLeft == 0) {
+                    body.position(body.limit());
+                }
+            } catch (RuntimeException e) {
+                throw new DamagedObjectException(location, "it holds a malformed deletion vector", e);
+            }
+        }
     }
 
     /** Takes dead rows in order, after the first ones of another vector. */

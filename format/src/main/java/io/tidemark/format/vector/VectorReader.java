@@ -67,10 +67,20 @@ public final class VectorReader {
 
     private List<DeletionVector> readJoined(List<Slice> ofOnePack, UnaryOperator<Slice> copy, Scheduler scheduler) {
         Iterator<ByteBuffer> fetched = JoinedReads.DISTANT
-                .read(store, null, ofOnePack.stream().map(copy).toList(), scheduler)
+                .read(
+                        store,
+                        null,
+                        ofOnePack.stream()
+                                .filter(VectorReader::isShort)
+                                .map(copy)
+                                .toList(),
+                        scheduler)
                 .iterator();
         return ofOnePack.stream()
                 .map(slice -> {
+                    if (!isShort(slice)) {
+                        return read(slice);
+                    }
                     ByteBuffer bytes = fetched.next();
                     return read(
                             slice,
@@ -81,8 +91,12 @@ public final class VectorReader {
                 .toList();
     }
 
+    private static boolean isShort(Slice slice) {
+        return slice.length() <= DeletionVector.WINDOW_BYTES;
+    }
+
     private DeletionVector fetch(Slice slice) {
-        return DeletionVector.decode(store.read(slice), slice.location());
+        return DeletionVector.read(store, slice);
     }
 
     private DeletionVector read(Slice slice, Supplier<DeletionVector> load) {
