@@ -19,3 +19,24 @@ end, so nothing is returned before that. Only the decoder's own errors count as 
 a repair. Writing a vector still holds its stored form whole.
 
 `LongVectorTest` replaces the script `operator/62`.
+
+## Thousands of columns as Parquet
+
+A scan claimed an estimate, and an estimate over its share simply got the whole share. By the sizes of its arrays, the writer held
+160 KiB for each column of integers, which is 550 MiB for 3,500.
+
+| Change | Saves, for such a column |
+| --- | --- |
+| No repetition levels for a column that is in no list | 32 KiB |
+| Arrays double. They grew fourfold, and so overshot a page's 4,096 entries. | 48 KiB |
+| The columns share the buffers for ids, the encoded page and its compressed form | 32 KiB, or about 130 for distinct values |
+
+That leaves 48 KiB. A scan's row groups now have at most a sixteenth of the heap, which changes nothing from 1 GiB up.
+
+No estimate holds for dictionaries, or for the footer, which grows with the answer. So the writer adds up what it has, and the reply
+claims what exceeds its estimate as it goes. Past three eighths of the heap it is `too_large`. Refusing by the estimate, 320 KiB a
+column, would have turned away scans that worked. The excess comes from a share of its own, since a long scan that needed a little
+more of a full share would be cut off. Reads' huge bodies moved there too: they had one share with those of commits, and could keep them out.
+
+The script `files/52` now gets 200. `WideFilesTest.aWriterTakesLittleForEachColumnAndKnowsHowMuch` and
+`HttpServerTest.anAnswerThatCanNeverFitIsTooLargeAndOneThatDoesHoldsUpNoCommit` replace it.

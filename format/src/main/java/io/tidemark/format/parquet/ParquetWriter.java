@@ -24,7 +24,7 @@ public final class ParquetWriter {
     public static final long GROUP_BYTES = 64 << 20;
     private static final int GROUP_ROWS = 1 << 20;
 
-    /** Levels, values, dictionary ids and the encoded page, in arrays that grow fourfold. */
+    /** Levels, values and a dictionary, in arrays that double. */
     private static final long PAGE_BYTES_PER_ROW = 64;
 
     private static final long MOST_PAGE_BYTES = 320 << 10;
@@ -101,6 +101,11 @@ public final class ParquetWriter {
     /** The size of the row group that has not been written yet. */
     public long heldBytes() {
         return group == null ? 0 : group.sizeInBytes();
+    }
+
+    /** All the heap that it takes, with its open pages and the footer so far. */
+    public long memoryBytes() {
+        return file.memoryBytes() + (group == null ? 0 : group.memoryBytes());
     }
 
     /** @param location where the caller stores the bytes */

@@ -25,6 +25,11 @@ final class ParquetOutput implements RowOutput {
     }
 
     @Override
+    public long memoryBytes() {
+        return file.memoryBytes();
+    }
+
+    @Override
     public void flush() {
         // Parquet is of no use before its footer.
     }

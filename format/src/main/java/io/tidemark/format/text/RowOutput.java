@@ -1,7 +1,6 @@
 package io.tidemark.format.text;
 
 import io.tidemark.core.Scheduler;
-import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import java.io.OutputStream;
 import java.util.List;
@@ -36,9 +35,10 @@ public interface RowOutput {
             List<Column> columns,
             long instant,
             CsvOptions options,
+            long groupBytes,
             Scheduler scheduler) {
         if (type == MediaType.PARQUET) {
-            return new ParquetOutput(output, columns, ParquetWriter.GROUP_BYTES);
+            return new ParquetOutput(output, columns, groupBytes);
         }
         RowOutput plain = open(type, output, columns, instant, options);
         return plain instanceof TextOutput text ? new ParallelOutput(text, output, scheduler) : plain;
@@ -48,6 +48,11 @@ public interface RowOutput {
 
     /** What it has taken and even a flush cannot send on. */
     default long heldBytes() {
+        return 0;
+    }
+
+    /** The heap that it takes for those. */
+    default long memoryBytes() {
         return 0;
     }
 

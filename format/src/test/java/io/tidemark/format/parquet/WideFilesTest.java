@@ -2,13 +2,17 @@ package io.tidemark.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.ReadCache;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +42,23 @@ class WideFilesTest {
 
         assertThat(checked.rows()).isEqualTo(100);
         assertThat(reads).hasValueLessThan(5);
+    }
+
+    @Test
+    void aWriterTakesLittleForEachColumnAndKnowsHowMuch() {
+        ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Object[] zeros = Collections.nCopies(COLUMNS, 0L).toArray();
+        ParquetWriter writer = new ParquetWriter(schema.columns(), OutputStream.nullOutputStream());
+        long before = thread.getCurrentThreadAllocatedBytes();
+
+        for (int row = 0; row < 5000; row++) {
+            writer.write(zeros);
+        }
+
+        // Arrays that double have left as much again behind.
+        long allocated = thread.getCurrentThreadAllocatedBytes() - before;
+        assertThat(allocated / COLUMNS).isLessThan(110 << 10);
+        assertThat(writer.memoryBytes()).isBetween(allocated * 2 / 5, allocated * 3 / 5);
     }
 
     @Test

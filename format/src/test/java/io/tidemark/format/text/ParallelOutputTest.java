@@ -23,7 +23,10 @@ class ParallelOutputTest {
                 ByteArrayOutputStream plain = new ByteArrayOutputStream();
                 ByteArrayOutputStream parallel = new ByteArrayOutputStream();
                 write(RowOutput.open(type, plain, COLUMNS, 7), rows);
-                write(RowOutput.openParallel(type, parallel, COLUMNS, 7, CsvOptions.DEFAULT, scheduler), rows);
+                write(
+                        RowOutput.openParallel(
+                                type, parallel, COLUMNS, 7, CsvOptions.DEFAULT, RowOutput.SHORT_GROUP_BYTES, scheduler),
+                        rows);
                 assertThat(parallel.toByteArray()).as("%d rows", rows).isEqualTo(plain.toByteArray());
             }
         }

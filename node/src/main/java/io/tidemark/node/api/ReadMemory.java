@@ -5,6 +5,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.text.MediaType;
+import io.tidemark.format.text.RowOutput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Pool;
@@ -18,6 +19,7 @@ final class ReadMemory {
     private static final int FEW_VALUES = 16;
     private static final long SEARCH_BYTES = 20 * MIB;
     private static final long COUNT_BYTES = 32 * MIB;
+    private static final int ROWS_BETWEEN_MEASURES = 16;
     private static final int SMALL_ANSWER_ROWS = 1024;
     private static final int SMALL_ANSWER_BYTES = 128 << 10;
     private static final long SMALL_ANSWER_PAGE_BYTES = 4 * MIB;
@@ -51,6 +53,19 @@ final class ReadMemory {
                 || pageBytes > SMALL_ANSWER_PAGE_BYTES) {
             exchange.reserveMemory(Pool.LARGE_READS, Math.max(LARGE_ANSWER_BYTES, pageBytes));
             exchange.releaseMemory(Pool.SEARCHES);
+        }
+    }
+
+    /** Of a scan's row groups. Their arrays may be twice as large. */
+    static long groupBytes(Exchange exchange) {
+        return Math.min(ParquetWriter.GROUP_BYTES, exchange.sizeOf(Pool.LARGE_READS) / 2);
+    }
+
+    /** What an output takes depends on the values, so it can outgrow any estimate. */
+    static void followOutput(Exchange exchange, long rows, RowOutput output) {
+        long bytes = rows % ROWS_BETWEEN_MEASURES == 1 ? output.memoryBytes() : 0;
+        if (bytes > SMALL_ANSWER_PAGE_BYTES) {
+            exchange.requireMemoryForAnswer(bytes / MIB * MIB);
         }
     }
 

@@ -53,7 +53,14 @@ final class RowReply {
         OutputStream stream = exchange.stream(format.contentType());
         RowOutput output = lookup
                 ? RowOutput.open(format, stream, answer.columns(), answer.instant(), csv)
-                : RowOutput.openParallel(format, stream, answer.columns(), answer.instant(), csv, scheduler);
+                : RowOutput.openParallel(
+                        format,
+                        stream,
+                        answer.columns(),
+                        answer.instant(),
+                        csv,
+                        ReadMemory.groupBytes(exchange),
+                        scheduler);
         long heldSince = System.nanoTime();
         long pageBytes = 0;
         Object[] row = answer.hasNext() ? answer.next() : null;
@@ -66,6 +73,7 @@ final class RowReply {
                 }
                 ReadMemory.followAnswer(exchange, rows, output.heldBytes(), pageBytes);
             }
+            ReadMemory.followOutput(exchange, rows, output);
             row = answer.hasNext() ? answer.next() : null;
             boolean urgent = rows == 1 && answer.candidates() > MOST_CANDIDATES_TO_HOLD;
             if (lookup && row != null && (urgent || System.nanoTime() - heldSince > HOLD_NANOS)) {

@@ -107,6 +107,8 @@ final class Admission {
         /** By pool, including what has since been moved to the slow clients'. */
         private final long[] granted = new long[Pool.values().length];
 
+        private long hugeReadOfBody;
+
         private Ticket(Lane lane, Pool bodies, Occupancy occupancy, Runnable cut) {
             this.bodies = bodies;
             this.lane = lane;
@@ -126,14 +128,33 @@ final class Admission {
         /** Makes room for what the whole body turns into. */
         void allowParsing(byte[] body) {
             long bytes = lane.takesJson() ? JsonSize.inHeap(body) : 0;
-            long most = sizeOf(bodies) + sizeOf(Pool.HUGE_BODIES);
-            if (bytes > most) {
-                throw ErrorCode.TOO_LARGE.error("The request's body has too many values: it would take " + (bytes >> 20)
-                        + " MiB of memory, and this server has " + (most >> 20)
-                        + " for it. Split it into several requests, or give the servers more memory.");
-            }
+            Pool beyond = bodies == Pool.BODIES ? Pool.HUGE_BODIES : Pool.HUGE_READS;
+            refuseOver(
+                    bodies, beyond, bytes, "The request's body has too many values", "Split it into several requests");
             reserve(bodies, bytes, PATIENCE);
-            reserve(Pool.HUGE_BODIES, bytes - sizeOf(bodies), PATIENCE);
+            reserve(beyond, bytes - sizeOf(bodies), PATIENCE);
+            hugeReadOfBody = granted[Pool.HUGE_READS.ordinal()];
+        }
+
+        /** Makes room for what an answer takes as Parquet. */
+        void allowAnswer(long bytes, Duration patience) {
+            long withBody = bytes + hugeReadOfBody;
+            refuseOver(
+                    Pool.LARGE_READS,
+                    Pool.HUGE_READS,
+                    withBody,
+                    "The answer is too large for Parquet",
+                    "Ask for fewer columns or rows, use another format");
+            reserve(Pool.HUGE_READS, withBody - granted[Pool.LARGE_READS.ordinal()], patience);
+        }
+
+        private void refuseOver(Pool pool, Pool beyond, long bytes, String problem, String remedy) {
+            long most = sizeOf(pool) + sizeOf(beyond);
+            if (bytes > most) {
+                throw ErrorCode.TOO_LARGE.error(problem + ": it would take " + (bytes >> 20)
+                        + " MiB of memory, and this server has " + (most >> 20) + " for it. " + remedy
+                        + ", or give the servers more memory.");
+            }
         }
 
         long sizeOf(Pool pool) {

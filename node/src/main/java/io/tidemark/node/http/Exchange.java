@@ -170,7 +170,16 @@ public final class Exchange {
 
     /** Claims heap until the request ends. Throws {@code unavailable} if there is none. */
     public void reserveMemory(Pool pool, long bytes) {
-        ticket.reserve(pool, bytes, response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE);
+        ticket.reserve(pool, bytes, patience());
+    }
+
+    /** As {@link #reserveMemory}, for a need that is no estimate. Throws {@code too_large} if it can never be met. */
+    public void requireMemoryForAnswer(long bytes) {
+        ticket.allowAnswer(bytes, patience());
+    }
+
+    private Duration patience() {
+        return response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE;
     }
 
     /** As {@link #reserveMemory}, but it waits long, for clients that do not repeat a request. */

@@ -6,8 +6,10 @@ public enum Pool {
     BODIES(1),
     /** The bodies of lookups and plans, which are held until the answer ends. */
     READ_BODIES(1),
-    /** What a body, once parsed, takes beyond the whole of its own pool. */
+    /** What such a change's body, once parsed, takes beyond the whole of its own pool. */
     HUGE_BODIES(4),
+    /** What a read's body or answer is known to take beyond its estimate. */
+    HUGE_READS(4),
     /** Uploads, for what they decode to. */
     PARTS(4),
     /** Lookups that may read much of an index, until they end or prove large. */

@@ -102,6 +102,10 @@ class HttpServerTest {
                     exchange.reserveMemory(Pool.LARGE_READS, 10L * MEMORY_BUDGET);
                     return hold();
                 }),
+                Route.json("POST", "/answer/{mib}", Lane.SCAN, exchange -> {
+                    exchange.requireMemoryForAnswer(Long.parseLong(exchange.pathParameter("mib")) * MIB);
+                    return hold();
+                }),
                 Route.json("POST", "/many", Lane.LOOKUP, _ -> hold()),
                 Route.json("POST", "/iceberg/tables/t/plan", Lane.CATALOG, _ -> hold()),
                 Route.json("POST", "/iceberg/tables/plan", Lane.CATALOG, exchange -> exchange.bodyBytes().length),
@@ -287,6 +291,18 @@ class HttpServerTest {
                 .isEqualTo(200);
         release.complete(true);
         assertThat(read.join().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void anAnswerThatCanNeverFitIsTooLargeAndOneThatDoesHoldsUpNoCommit() throws Exception {
+        CompletableFuture<HttpResponse<String>> first = start("/answer/48", "");
+        entered.acquire();
+        assertError(post("/answer/49", ""), 413, "too_large");
+        assertError(post("/answer/48", ""), 503, "unavailable");
+        assertThat(post("/sink", "[" + "1,".repeat(200_000) + "1]").statusCode())
+                .isEqualTo(200);
+        release.complete(true);
+        assertThat(first.join().statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -86,8 +86,7 @@ final class Bytes {
             if (more > MAX_BYTES - size) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write more than 512 MB to one column of one row");
             }
-            array = Arrays.copyOf(
-                    array, Math.min(MAX_BYTES, Math.max(size + more, 4 * Math.min(array.length, MAX_BYTES / 4))));
+            array = Arrays.copyOf(array, Math.min(MAX_BYTES, Math.max(size + more, 2 * array.length)));
         }
     }
 }

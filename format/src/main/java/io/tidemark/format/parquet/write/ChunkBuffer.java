@@ -19,18 +19,20 @@ final class ChunkBuffer {
     private static final int ZSTD_SKIMMING_LEVEL = -100;
 
     private static final int PAGES_BETWEEN_PROBES = 16;
+    private static final long BYTES_AROUND_A_PAGE = 160;
 
     @SuppressWarnings("ArrayRecordComponent")
     record BufferedPage(PageHeader header, byte[] body, int firstRow) {}
 
     private final Leaf leaf;
+    private final GroupWriter.Workspace workspace;
     private final List<BufferedPage> pages = new ArrayList<>();
-    private byte[] compressed = {};
     private boolean compressible = true;
     private long bytes;
     private int rows;
 
-    ChunkBuffer(Leaf leaf) {
+    ChunkBuffer(Leaf leaf, GroupWriter.Workspace workspace) {
+        this.workspace = workspace;
         this.leaf = leaf;
     }
 
@@ -45,6 +47,10 @@ final class ChunkBuffer {
 
     long sizeInBytes() {
         return bytes;
+    }
+
+    long memoryBytes() {
+        return bytes + BYTES_AROUND_A_PAGE * pages.size();
     }
 
     void addData(Bytes body, int values, int pageRows, boolean usesDictionary) {
@@ -64,9 +70,10 @@ final class ChunkBuffer {
     private BufferedPage compress(PageType type, Bytes body, int firstRow) {
         int length = body.size();
         int bound = Codecs.zstdBound(length);
-        if (compressed.length < bound) {
-            compressed = new byte[bound + bound / 8];
+        if (workspace.compressed.length < bound) {
+            workspace.compressed = new byte[bound + bound / 8];
         }
+        byte[] compressed = workspace.compressed;
         boolean probes = compressible || pages.size() % PAGES_BETWEEN_PROBES == 0;
         int size = Codecs.compressPage(probes ? ZSTD_LEVEL : ZSTD_SKIMMING_LEVEL, body.array(), length, compressed);
         compressible = size < length - length / 32;

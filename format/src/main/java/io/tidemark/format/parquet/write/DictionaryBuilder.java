@@ -13,6 +13,7 @@ final class DictionaryBuilder {
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
     private static final int MAX_PROBES = 256;
+    private static final long ENTRY_BYTES = 32;
 
     private record Entry(int id, int start, int length, long hash) {}
 
@@ -31,6 +32,10 @@ final class DictionaryBuilder {
 
     int count() {
         return count;
+    }
+
+    long memoryBytes() {
+        return plain.array().length + (long) Long.BYTES * table.length + ENTRY_BYTES * count;
     }
 
     /** Finds or adds each value. Returns false if they do not all fit, and is then of no use for further pages. */

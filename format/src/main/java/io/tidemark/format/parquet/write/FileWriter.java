@@ -33,6 +33,7 @@ import org.apache.parquet.format.Util;
 public final class FileWriter {
     private static final String CREATED_BY = "tidemark version 0.4.0";
     private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
+    private static final long FOOTER_BYTES_PER_CHUNK = 1 << 10;
 
     @SuppressWarnings("ArrayRecordComponent")
     private record PendingIndex(ColumnChunk chunk, byte[] bytes) {}
@@ -48,6 +49,11 @@ public final class FileWriter {
         this.out = out;
         buffer.writeBytes(Trailer.magic());
         position = buffer.size();
+    }
+
+    /** What it keeps for the footer. */
+    public long memoryBytes() {
+        return FOOTER_BYTES_PER_CHUNK * indexes.size();
     }
 
     void addChunk(ChunkBuffer chunk, Statistics statistics) throws IOException {

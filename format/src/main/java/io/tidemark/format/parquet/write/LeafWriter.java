@@ -33,11 +33,11 @@ final class LeafWriter {
     private final ChunkBuffer chunk;
     private final Bounds bounds;
     private final Bytes plain = new Bytes();
-    private final Bytes body = new Bytes();
-    private final PlainValues values = new PlainValues();
+    private final GroupWriter.Workspace workspace;
+    private final Bytes body;
+    private final PlainValues values;
     private int[] repetitions = new int[8];
     private int[] definitions = new int[8];
-    private int[] ids = {};
     private @Nullable DictionaryBuilder dictionary;
     private boolean triesDictionary;
     private boolean usedDictionary;
@@ -46,10 +46,13 @@ final class LeafWriter {
     private int rows;
     private long nulls;
 
-    LeafWriter(Leaf leaf) {
+    LeafWriter(Leaf leaf, GroupWriter.Workspace workspace) {
         this.leaf = leaf;
         this.width = leaf.width();
-        this.chunk = new ChunkBuffer(leaf);
+        this.chunk = new ChunkBuffer(leaf, workspace);
+        this.workspace = workspace;
+        this.body = workspace.body;
+        this.values = workspace.values;
         this.bounds = new Bounds(leaf);
         this.triesDictionary = leaf.physical() != Physical.BOOLEAN;
     }
@@ -90,12 +93,20 @@ final class LeafWriter {
         return chunk.sizeInBytes() + plain.size();
     }
 
+    long memoryBytes() {
+        return chunk.memoryBytes()
+                + plain.array().length
+                + (long) Integer.BYTES * (repetitions.length + definitions.length)
+                + (dictionary == null ? 0 : dictionary.memoryBytes());
+    }
+
     void finish(FileWriter file) throws IOException {
         endPage();
         if (dictionary != null) {
             values.wrap(dictionary.plain().view(), width, dictionary.count());
             bounds.include(values);
             chunk.addDictionary(dictionary.plain(), dictionary.count());
+            dictionary = null;
         }
         file.addChunk(chunk, bounds.statistics(nulls));
     }
@@ -110,7 +121,9 @@ final class LeafWriter {
         if (entries == definitions.length) {
             growLevels();
         }
-        repetitions[entries] = repetition;
+        if (entries < repetitions.length) {
+            repetitions[entries] = repetition;
+        }
         definitions[entries++] = definition;
     }
 
@@ -128,8 +141,10 @@ final class LeafWriter {
         if (entries >= Page.MAX_ENTRIES) {
             throw ErrorCode.TOO_LARGE.error("Cannot write " + entries + " values to one column of one row");
         }
-        repetitions = Arrays.copyOf(repetitions, Math.min(Page.MAX_ENTRIES, entries * 4));
-        definitions = Arrays.copyOf(definitions, repetitions.length);
+        definitions = Arrays.copyOf(definitions, Math.min(Page.MAX_ENTRIES, entries * 2));
+        if (leaf.maxRepetition() > 0) {
+            repetitions = Arrays.copyOf(repetitions, definitions.length);
+        }
     }
 
     private void endPage() {
@@ -175,7 +190,10 @@ final class LeafWriter {
             return false;
         }
         DictionaryBuilder builder = dictionary == null ? new DictionaryBuilder(leaf) : dictionary;
-        ids = ids.length < valueCount ? new int[definitions.length] : ids;
+        if (workspace.ids.length < valueCount) {
+            workspace.ids = new int[definitions.length];
+        }
+        int[] ids = workspace.ids;
         // If most of the first page is distinct, the rest will be too.
         if (!builder.encode(values, ids) || (dictionary == null && builder.count() > valueCount * 3L / 4)) {
             return false;
