@@ -255,13 +255,16 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** Earlier releases recorded no unit, but a file shows it if it is still as its writer left it. */
     private Optional<String> earlier(TableState table, String field) {
-        List<DataFile> all = table.retainedFiles()
-                .filter(file -> file.source().etag() != null)
-                .toList();
+        Predicate<DataFile> inPlace = file -> file.source().etag() != null && table.retains(file.id());
         // A column that was added later has its values in the newest.
-        Stream<DataFile> newest =
-                all.stream().skip(Math.max(FILES_ASKED_FOR_A_UNIT, all.size() - FILES_ASKED_FOR_A_UNIT));
-        for (DataFile file : Stream.concat(all.stream().limit(FILES_ASKED_FOR_A_UNIT), newest)
+        List<DataFile> newest = table.files()
+                .newestFirst()
+                .filter(inPlace)
+                .limit(FILES_ASKED_FOR_A_UNIT)
+                .toList();
+        for (DataFile file : Stream.concat(
+                        table.files().all().filter(inPlace).limit(FILES_ASKED_FOR_A_UNIT), newest.reversed().stream())
+                .distinct()
                 .toList()) {
             FileOutline outline;
             try {

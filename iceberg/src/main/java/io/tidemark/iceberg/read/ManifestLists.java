@@ -8,6 +8,7 @@ import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SnapshotIds;
@@ -79,8 +80,12 @@ final class ManifestLists {
     }
 
     private static boolean mayHaveDeletes(TableState state) {
+        boolean allInVectors =
+                state.tail().commits().isEmpty() && state.tail().log().runs().isEmpty();
         return state.schema().keyed()
-                || state.files().all().anyMatch(file -> state.tail().mayHaveDeletes(file, state.instant()));
+                || state.files()
+                        .matching(allInVectors ? FileQuery.with(FileTrait.WITH_VECTOR) : FileQuery.ANY)
+                        .anyMatch(file -> state.tail().mayHaveDeletes(file, state.instant()));
     }
 
     /** All the snapshot's files, unless one of them cannot be handed out. */

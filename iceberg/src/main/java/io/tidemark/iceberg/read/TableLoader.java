@@ -172,6 +172,9 @@ public final class TableLoader {
             Function<Snapshot, ManifestLists> listsOf,
             List<Snapshot> whole,
             List<Snapshot> addedOnly) {
+        if (!whole.isEmpty()) {
+            state.requireListable(state.files().stored().files());
+        }
         List<DataFile> unsound = new HandedFiles(context)
                 .unsoundAmong(
                         whole.isEmpty()

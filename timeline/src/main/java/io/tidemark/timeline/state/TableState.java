@@ -136,7 +136,7 @@ public record TableState(
     public Stream<List<DataFile>> retainedFilesInSteps() {
         return retainedFiles(FileQuery.ANY)
                 .gather(Gatherers.windowFixed(
-                        Math.clamp(mostListed() / 8, 1, files.stored().files() + 1)));
+                        Math.clamp(mostListed() / 32, 1, files.stored().files() + 1)));
     }
 
     /** Whether so many files would fit this process's heap unpacked. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cache) {
     private static final int PARALLEL_REQUESTS = 32;
 
+    /** These hardly wait, and many busy threads starve the pings until another server takes the table. */
+    private static final int PARALLEL_LOOKS_IN_FOLDERS = 4;
+
     /** A page of a listing costs about as much as asking for this many objects, and tells of a thousand. */
     private static final int FILES_WORTH_A_LISTING = 16;
 
@@ -76,7 +79,9 @@ public record FileIdentity(ObjectStore store, Scheduler scheduler, ReadCache cac
         scheduler
                 .map(
                         locations,
-                        PARALLEL_REQUESTS,
+                        locations.stream().allMatch(Locations::isFileUri)
+                                ? PARALLEL_LOOKS_IN_FOLDERS
+                                : PARALLEL_REQUESTS,
                         location -> Optional.ofNullable(listed.get(location)).or(() -> stat(location, onDenial)))
                 .forEach(object -> object.ifPresent(info -> found.put(info.location(), info)));
         return found;
