@@ -21,7 +21,6 @@ It still took 11 s, against 11 s before the kill: 4 s went to the restart, and o
 
 The table that never got its name used to be woken too, took the files in beside its successor, and followed the source for a day. Now a follower polls only once its table has the name. The other one rests, and keeps its pages for the repeat.
 
-**Left.** An import reads its footers before its table or its commit exists,
-since they give the columns and the units. So its recording is in steps, but its reading is neither durable nor shown, and it still needs 3 KiB a file.
+**Left.** An import [keeps its footers in another way](an-import-keeps-its-footers.md), and still needs 3 KiB a file.
 
 **Tests.** `ManyFilesTest`, and the mutations in `PageMutations`.

@@ -45,9 +45,22 @@ The files are hard links, so they share ETags and pack better than real ones. `F
 The second figures are from one server on the same store, after three changes that the profile suggested. Listing the pages was 38% of a cleanup, and a search of every page for names that no outside file can have about 20%.
 `Path.toUri` asks the disk whether a path is a folder, which was 40% of a plan. In the first plan, a search for 130,000 paths at once matched 6% of all files by their 21-bit hashes.
 
+## The first plan
+
+It read every manifest for two reasons: to find those with the matching files, and to notice files that the table lacks. The second is the comparison's work, and lookups and the connectors' plans already rest on that.
+So a plan now reads until it has found each of its files as often as the table has it. Sequence numbers and partition ranges only give the order, so a writer's wrong range costs time and no row.
+Stopping early took hashes of 63 bits: with the 32 of before, one plan in 400 would have stopped at another file. A file that is not found still means the whole plan of the source.
+Building the entry from the table's own record would need no manifest, but that has no partition values, statistics or first row id.
+
+## Vectors
+
+A page works out once which objects hold its vectors, and the worst of its files' deletes. Cleanup, the twins' check, folding and compaction ask that first, then the columns, and decode only what they take.
+Pacing erasure needs the bytes of every deadline, so it adds those up from the columns, and decodes the files of the deadlines that cannot all wait.
+
 ## What still grows with the table
 
-- A server's first plan of a followed table reads every manifest. Choosing manifests by sequence number would spare that, but would miss files that the table lacks.
-- Compaction, the twins' check and cleanup decode each file that has a vector, so a table in which all have one still pays a pass in each round.
+- Pacing erasure, and the question whether a run has entries to erase, read a few numbers of each file that has a vector.
+- A plan of an own table whose filter has a path's column or a column with no index goes through all files, unless it also has the record key. Archiving receipts goes through the files in our own store.
+- A source with neither sequence numbers nor partitions gives a first plan no order, so that reads half the manifests on average.
 - The comparison with the source, the hourly search for stray page maps, and settling with no key index go through all files.
 - A decoded file is garbage that used to be a reference. So `filesAt` and `retainedFiles` refuse a table that would not fit the heap unpacked, since their callers may keep what they take.
