@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -76,7 +77,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     private record Checked(Commit commit, KeyCheck keys) {}
 
     private record Found(
-            SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay, List<Column> leftOut) {}
+            SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay, List<Column> leftOut) {
+        Found at(String location) {
+            return new Found(new SharedInspection.Offer(location, offer.binding()), units, timesOfDay, leftOut);
+        }
+    }
+
+    private record Judged(String folder, FileOutline outline, Found found) {}
 
     /** The file of that name, or the data files of a folder. */
     public List<String> filesAt(String place) {
@@ -185,10 +192,22 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         int parallelism = parallelFooters(context, files.getFirst());
         int threads = footers.read(context, server.board(), table.id(), files, parallelism);
         List<Integer> places = IntStream.range(0, files.size()).boxed().toList();
+        AtomicReference<Judged> last = new AtomicReference<>();
         Function<Integer, Found> find = place -> {
             String given = commit.files().get(place);
             String real = files.get(place);
-            return find(table.schema(), rules, given.equals(real) ? real : policy.asNamed(given), real);
+            if (!given.equals(real)) {
+                return find(table.schema(), rules, policy.asNamed(given), real);
+            }
+            // Neighbours are mostly alike, and judging each would leave garbage faster than a small server collects it.
+            String folder = real.substring(0, real.lastIndexOf('/'));
+            FileOutline outline = context.parquet().outlineOf(real);
+            if (last.get() instanceof Judged known && known.folder.equals(folder) && known.outline.equals(outline)) {
+                return known.found.at(real);
+            }
+            Found fresh = find(table.schema(), rules, real, real);
+            last.set(new Judged(folder, outline, fresh));
+            return fresh;
         };
         List<Found> found = commit.imports() || first
                 ? context.parquet().inspectForBuilds(table.id(), places, files::get, threads, find)
