@@ -14,4 +14,17 @@ What that does not confirm is read again. A step has no paths, since those may h
 
 Each try to create a table has another id, so a repeat copies the earlier [packs of footers](footers-are-read-once.md). Otherwise its builds would read them all again.
 
+On MinIO, a server was killed with 4,104 of 5,000 footers stored, and one of those files was replaced. The same command kept 4,103, and the table had the new file's rows.
+A folder of 240,000 tiny files took 73 s before these changes and 67 s after them, in one run each on 3 cores.
+
+**Other commits.** A small writer went on beside a commit of 250,000 files to a table of eight indexes, with a server of 3 GiB and a worker on 3 cores. Each row is one run.
+
+| Change | p99, ms | Longest, ms |
+| --- | ---: | ---: |
+| Before, on 4 cores | | 600 to 1,100 |
+| Workers read a plain commit's footers too, the server's part keeps to its share of the cores, and two threads bind the files in place of 32 | 37 | 196, at an allocation stall |
+| Alike files of one folder are judged once | 43 | 142, with no stall |
+
+The goal was 50 ms. In the last run three commits of 489 missed it, and the longest before the import began was 104 ms. I did not find what held those three.
+
 **Tests.** `FooterStepsTest`. The simulation's imports are too small for steps, so the rule about stale footers has no mutation.

@@ -45,6 +45,11 @@ The files are hard links, so they share ETags and pack better than real ones. `F
 The second figures are from one server on the same store, after three changes that the profile suggested. Listing the pages was 38% of a cleanup, and a search of every page for names that no outside file can have about 20%.
 `Path.toUri` asks the disk whether a path is a folder, which was 40% of a plan. In the first plan, a search for 130,000 paths at once matched 6% of all files by their 21-bit hashes.
 
+With no index, one server alone on 3 cores came back in 3.9 s at 10 million files, and two took 7.0 s. Most of that is the JVMs' start, so I left the loading of pages alone.
+
+An own table of 2 million files had a median plan of 25 ms, a cleanup of 67 ms and a takeover of 1.5 s, beside compilers. Its repair made the sequencer change four times, so that now holds fewer files and threads.
+Reading the code showed that each Iceberg load of an own table with no key decoded all its files.
+
 ## The first plan
 
 It read every manifest for two reasons: to find those with the matching files, and to notice files that the table lacks. The second is the comparison's work, and lookups and the connectors' plans already rest on that.
