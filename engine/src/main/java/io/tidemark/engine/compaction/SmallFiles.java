@@ -41,8 +41,13 @@ public final class SmallFiles {
         return idsSince(idsAtLastCount) >= BACKLOG;
     }
 
+    /** Only settled files can be joined. Settling may be waiting for the very build whose slots a backlog takes. */
     public boolean isBacklog() {
-        return count() >= BACKLOG;
+        return count() >= BACKLOG
+                && of(term).filter(term.state().tail()::isLevelWithLog)
+                                .limit(WORTH_A_ROUND)
+                                .count()
+                        == WORTH_A_ROUND;
     }
 
     private long idsSince(long id) {
