@@ -9,10 +9,8 @@ import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("slow")
 class SmallFileBacklogTest {
     @Test
     void smallFilesTakeTheSlotsOfBuildsOnlyOnceTheyCanBeJoined() {
