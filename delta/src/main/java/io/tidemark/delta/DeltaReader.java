@@ -102,7 +102,8 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
 
     @Override
     public ParquetSource inspect(SourceFile file, Schema schema) {
-        return table.parquet().inspectFooter(file.location(), schema, fields -> layout.bind(file, schema, fields));
+        return table.parquet()
+                .inspectFooterForSpark(file.location(), schema, fields -> layout.bind(file, schema, fields));
     }
 
     @Override

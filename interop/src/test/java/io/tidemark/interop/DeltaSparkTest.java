@@ -329,6 +329,33 @@ class DeltaSparkTest {
         assertExact("town");
     }
 
+    @Test
+    void noIndexHoldsALegacyDayAsAnotherDay() {
+        sql("SET spark.sql.parquet.datetimeRebaseModeInWrite=LEGACY");
+        sql("SET spark.sql.parquet.int96RebaseModeInWrite=LEGACY");
+        try {
+            sql("CREATE TABLE $ USING delta AS SELECT 1 id, date'2020-01-01' d, timestamp'2020-01-01' t");
+            follow();
+            index("d");
+            table.createIndex(IndexDefinition.of("id", "id").including("d")).awaitReady();
+            assertThat(ids("d", "2020-01-01")).containsExactly(1);
+            sql("INSERT INTO $ VALUES (2, date'0001-01-01', timestamp'0001-01-01')");
+        } finally {
+            sql("RESET spark.sql.parquet.datetimeRebaseModeInWrite");
+            sql("RESET spark.sql.parquet.int96RebaseModeInWrite");
+        }
+        assertThat(ids("id", 2L)).containsExactly(2);
+        assertThatThrownBy(() -> ids("d", "0001-01-01")).hasMessageContaining("Julian");
+        assertThatThrownBy(() -> table.index("id")
+                        .lookup(Match.equalTo(2L), Read.latest().columns("d"))
+                        .toList())
+                .hasMessageContaining("unfit");
+        assertThatThrownBy(() -> index("t")).hasMessageContaining("Julian");
+
+        sql("OPTIMIZE $");
+        assertThat(ids("d", "0001-01-01")).containsExactly(2);
+    }
+
     private void follow() {
         table = cluster.client.followDelta(name, place.toUri().toString(), null);
     }

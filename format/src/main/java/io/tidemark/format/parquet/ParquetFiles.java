@@ -10,6 +10,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.Footer;
+import io.tidemark.format.parquet.footer.LegacyCalendar;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.footer.Trailer;
 import io.tidemark.format.parquet.identity.BlockSums;
@@ -120,7 +121,20 @@ public final class ParquetFiles {
 
     /** For a file of a table that others own, which has no commit to refuse. An odd value fails only its own reads. */
     public ParquetSource inspectFooter(String location, Schema schema, Function<List<FileField>, Binding> bind) {
-        Function<Inspection, ParquetSource> bound = file -> file.bindUnseen(schema, bind.apply(file.fields()));
+        return inspectFooter(location, file -> file.bindUnseen(schema, bind.apply(file.fields())));
+    }
+
+    /** The same where Spark reads the file itself. It shifts its own legacy days back, so no index may hold them as stored. */
+    public ParquetSource inspectFooterForSpark(
+            String location, Schema schema, Function<List<FileField>, Binding> bind) {
+        return inspectFooter(location, file -> {
+            ParquetSource source = file.bindUnseen(schema, bind.apply(file.fields()));
+            boolean shifted = !file.footer().safeFrom().isEmpty() && LegacyCalendar.isBySpark(file.metadata());
+            return source.withBinding(source.binding().withUnchecked(shifted));
+        });
+    }
+
+    private ParquetSource inspectFooter(String location, Function<Inspection, ParquetSource> bound) {
         return store instanceof TakeIn takeIn
                 ? asInput(location, () -> inTakeIn(takeIn, location, bound))
                 : inspectForeign(location, 0, FooterTurns.DECODING, bound);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Hive, Spark 2, and later Sparks in legacy mode count early days in the Julian calendar, and early times with Java's old
  * zone offsets. Parquet's readers take the same numbers for other days.
  */
-final class LegacyCalendar {
+public final class LegacyCalendar {
     private static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
     private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
     private static final String SPARK = "org.apache.spark.";
@@ -49,6 +49,10 @@ final class LegacyCalendar {
                         ? new KeyValue(note.getKey())
                         : note)
                 .toList();
+    }
+
+    public static boolean isBySpark(FileMetaData metadata) {
+        return notesIn(metadata).stream().anyMatch(note -> note.getKey().startsWith(SPARK));
     }
 
     private static boolean isByParquetJava(FileMetaData metadata) {
