@@ -1,9 +1,10 @@
 package io.tidemark.flink;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.regex.Pattern;
 import org.apache.flink.table.data.DecimalData;
@@ -19,7 +20,11 @@ final class KeyTexts {
 
     static @Nullable String ofFlinks(Type type, @Nullable Object value) {
         if (value instanceof StringData string) {
-            String text = new String(string.toBytes(), StandardCharsets.UTF_8);
+            byte[] bytes = string.toBytes();
+            if (!(RawText.orString(bytes, 0, bytes.length) instanceof String text)) {
+                throw ErrorCode.INVALID.error("Cannot look up the key '" + Values.abbreviate(string.toString())
+                        + "': it is not UTF-8. Leave such rows out of the join.");
+            }
             // The server would refuse the whole batch for one text that is no UUID.
             return type != Type.Primitive.UUID || UUID_AS_SHOWN.matcher(text).matches() ? text : null;
         }
