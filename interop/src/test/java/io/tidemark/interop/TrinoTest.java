@@ -9,6 +9,8 @@ import io.tidemark.client.Table;
 import io.tidemark.format.run.Layout;
 import io.tidemark.interop.source.RestCatalogServer;
 import io.tidemark.interop.source.SourceFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -21,8 +23,17 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -182,6 +193,53 @@ class TrinoTest {
         }
         assertThat(readsLessForTheSameRows("SELECT id, postcode FROM $T WHERE old = 'É''17'", "altered"))
                 .isTrue();
+    }
+
+    @Test
+    void aFileWithNoFieldIdsGivesWhatTrinoReadsInIt() throws IOException {
+        trino.sql("CREATE TABLE indexed.db.migrated (id bigint, code bigint, seen timestamp(6))");
+        Path file = folder.resolve("lake/of-hive.parquet");
+        MessageType type = MessageTypeParser.parseMessageType(
+                "message m { optional int64 id; optional int64 Code; optional int96 seen; }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(type)
+                .build()) {
+            for (long id = 0; id < 2000; id++) {
+                writer.write(new SimpleGroup(type)
+                        .append("id", id)
+                        .append("Code", id)
+                        .append("seen", new NanoTime(2_440_588, id * 1_000_000_000 + 1700)));
+            }
+        }
+        org.apache.iceberg.Table source = source("migrated");
+        source.updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        NameMappingParser.toJson(MappingUtil.create(source.schema())))
+                .commit();
+        source.newAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .withPath("file://" + file)
+                        .withFileSizeInBytes(Files.size(file))
+                        .withRecordCount(2000)
+                        .build())
+                .commit();
+        Table followed = cluster.client.follow("our_migrated", "lake", "db.migrated", null);
+        Stream.of("code", "seen", "id")
+                .forEach(column ->
+                        followed.createIndex(IndexDefinition.of(column, column)).awaitReady());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> readsLessForTheSameRows("SELECT id FROM $T WHERE id = 5", "migrated"));
+        for (String query : List.of(
+                "SELECT code FROM $T WHERE id = 5",
+                "SELECT seen FROM $T WHERE id = 5",
+                "SELECT id FROM $T WHERE code = 5",
+                "SELECT id FROM $T WHERE seen = TIMESTAMP '1970-01-01 00:00:05.000002'")) {
+            assertThat(rows(query, "indexed.db.migrated"))
+                    .as(query)
+                    .hasSize(1)
+                    .isEqualTo(rows(query, "stock.db.migrated"));
+        }
     }
 
     @Test

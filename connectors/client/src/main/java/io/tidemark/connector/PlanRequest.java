@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxRows how many matches are still of use, or null for as many as cost less to fetch than a scan
  * @param catchUp how long to wait for a snapshot that is not indexed yet
  * @param nameMapping see {@link #withNameMapping}
+ * @param mapsLoosely in files with no field ids, the engine ignores the case of names and rounds nanoseconds
  */
 public record PlanRequest(
         Source source,
@@ -21,17 +22,18 @@ public record PlanRequest(
         Filter filter,
         @Nullable Long maxRows,
         Duration catchUp,
-        @Nullable String nameMapping) {
+        @Nullable String nameMapping,
+        boolean mapsLoosely) {
     public static PlanRequest of(Source source, long snapshotId, @Nullable String manifestList, Filter filter) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, null, Duration.ofSeconds(1), null);
+        return new PlanRequest(source, snapshotId, manifestList, filter, null, Duration.ofSeconds(1), null, false);
     }
 
     public PlanRequest withMaxRows(long rows) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp, nameMapping);
+        return new PlanRequest(source, snapshotId, manifestList, filter, rows, catchUp, nameMapping, mapsLoosely);
     }
 
     public PlanRequest withWait(Duration longest) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest, nameMapping);
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, longest, nameMapping, mapsLoosely);
     }
 
     /**
@@ -40,7 +42,12 @@ public record PlanRequest(
      * @param property the Iceberg table's {@code schema.name-mapping.default}, or empty text if it has none
      */
     public PlanRequest withNameMapping(String property) {
-        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, catchUp, property);
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, catchUp, property, false);
+    }
+
+    public PlanRequest withLooseNameMapping(String property) {
+        return new PlanRequest(
+                source, snapshotId, manifestList, filter, maxRows, catchUp, property, !property.isEmpty());
     }
 
     Map<String, @Nullable Object> json(Map<String, Object> wanted) {
@@ -49,6 +56,7 @@ public record PlanRequest(
         json.put("snapshot_id", snapshotId);
         json.put("manifest_list", manifestList);
         json.put("name_mapping", nameMapping);
+        json.put("maps_loosely", mapsLoosely);
         json.put("filter", filter.json);
         json.put("max_rows", maxRows);
         json.put("wait_ms", catchUp.toMillis());

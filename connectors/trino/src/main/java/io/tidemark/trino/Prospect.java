@@ -13,7 +13,7 @@ sealed interface Prospect {
     record Indexed(Source source, long snapshotId, @Nullable String manifestList, String nameMapping, Indexes indexes)
             implements Prospect {
         PlanRequest request(Filter filter) {
-            return PlanRequest.of(source, snapshotId, manifestList, filter).withNameMapping(nameMapping);
+            return PlanRequest.of(source, snapshotId, manifestList, filter).withLooseNameMapping(nameMapping);
         }
     }
 }

@@ -22,6 +22,10 @@ public record FieldNames(String joined) {
         return new FieldNames(joined.toString());
     }
 
+    public boolean binds(int columnId) {
+        return joined.contains(SEPARATOR + (columnId + "="));
+    }
+
     public boolean binds(int columnId, String fieldName) {
         return joined.contains(SEPARATOR + (columnId + "=" + fieldName) + SEPARATOR);
     }

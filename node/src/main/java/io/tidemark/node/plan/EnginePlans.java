@@ -20,6 +20,7 @@ import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Pool;
 import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
@@ -62,6 +63,7 @@ public record EnginePlans(
                 "snapshot_id",
                 "manifest_list",
                 "name_mapping",
+                "maps_loosely",
                 "filter",
                 "columns",
                 "estimate",
@@ -101,15 +103,16 @@ public record EnginePlans(
 
     private void answer(Exchange exchange, Fields request, QueriedSnapshot snapshot, TableState known)
             throws IOException {
-        Filter filter = IndexedFilter.of(known).parse(request.value("filter").orElseGet(Json::object));
-        if (filter.equals(Filter.EVERY_ROW)) {
-            throw noIndex();
-        }
+        Filter filter = filterOf(request, known, MappedFiles.NONE);
         QueriedSnapshot.Found found = snapshot.in(known);
         TableState table = found.table();
         if (!table.schema().equals(known.schema())) {
             answer(exchange, request, snapshot, table);
             return;
+        }
+        boolean loose = request.flag("maps_loosely");
+        if (loose) {
+            filter = filterOf(request, table, MappedFiles.among(table.retainedFiles(FileQuery.ofEachBinding())));
         }
         Long mostRows = request.integer("max_rows", 0)
                 .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))
@@ -131,10 +134,23 @@ public record EnginePlans(
                 exchange, table, found.at(), plan, new EnginePaths(context.store(), table, snapshot.source(), allowed));
         if (request.flag("estimate")) {
             reply.sendEstimate(rows);
-        } else if (!few || request.value("columns").isEmpty() || !reply.sendRows(request.array("columns"))) {
+        } else if (!few || request.value("columns").isEmpty() || !reply.sendRows(request.array("columns"), loose)) {
             reply.sendFiles(few);
         }
         use.notePlan(table, plan.indexes());
+    }
+
+    private static Filter filterOf(Fields request, TableState table, MappedFiles mapped) {
+        Filter filter =
+                IndexedFilter.of(table, mapped).parse(request.value("filter").orElseGet(Json::object));
+        if (filter.equals(Filter.EVERY_ROW)) {
+            throw mapped.equals(MappedFiles.NONE)
+                    ? noIndex()
+                    : new NoHelp(
+                            NoHelp.Reason.NO_INDEX,
+                            "The engine may read the indexed column otherwise in files with no field ids");
+        }
+        return filter;
     }
 
     private static NoHelp noIndex() {

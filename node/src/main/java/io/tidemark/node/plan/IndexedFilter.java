@@ -26,10 +26,11 @@ record IndexedFilter(List<IndexTerms> indexes) {
                     KINDS.stream(), Stream.of("field", "functions", "type", "inclusive"))
             .toList();
 
-    static IndexedFilter of(TableState table) {
+    static IndexedFilter of(TableState table, MappedFiles mapped) {
         return new IndexedFilter(table.indexes().values().stream()
                 .filter(Index::ready)
                 .map(index -> index.spec().terms())
+                .filter(terms -> terms.fields().stream().allMatch(mapped::areReadAlike))
                 .toList());
     }
 

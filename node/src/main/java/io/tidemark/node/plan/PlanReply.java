@@ -57,9 +57,13 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
     }
 
     /** Returns false, with nothing sent, if the rows are too large or the table has other columns than the engine. */
-    boolean sendRows(List<JsonNode> asked) throws IOException {
+    boolean sendRows(List<JsonNode> asked, boolean mapsLoosely) throws IOException {
+        MappedFiles mapped = mapsLoosely
+                ? MappedFiles.among(plan.candidates().stream().map(id -> Objects.requireNonNull(table.file(id))))
+                : MappedFiles.NONE;
         List<Column> columns = asked.stream()
                 .flatMap(column -> served(new Fields(column, List.of("field", "type"))).stream())
+                .filter(mapped::areReadAlike)
                 .distinct()
                 .toList();
         if (columns.size() < asked.size()) {

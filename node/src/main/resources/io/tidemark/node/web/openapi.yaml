@@ -125,6 +125,7 @@ paths:
                 snapshot_id: {type: integer, format: int64}
                 manifest_list: {type: [string, "null"], description: That of an Iceberg snapshot}
                 name_mapping: {type: [string, "null"], description: "Iceberg's property, or empty text for none. It spares a look at the catalog."}
+                maps_loosely: {type: boolean, description: "In files with no field ids, the engine ignores the case of names and rounds nanoseconds. Columns that this could change are not used."}
                 filter: {$ref: "#/components/schemas/PlanFilter"}
                 columns:
                   type: array
