@@ -25,6 +25,12 @@ also refuse their nanoseconds, and Spark 4 does not shift them by default.
 An index is judged by all of the table's bindings, and a column of the answer only by those of the files with matches. Tables with no name
 mapping pay nothing. The cost on a large migrated table was not measured.
 
+**Two of our own features together.** With the extension on, a filter on a table of the `/iceberg` catalog gave no rows. That catalog had
+planned copies of the matches, and the extension takes a file that the scan lacks for one that was pruned. It now leaves a scan with a copy
+alone. Refusing all such tables on the server would have cost their joins the index.
+
+**Seeds.** `TABLESAMPLE ... REPEATABLE` and `rand(4)` above an indexed scan drew other rows, since it has other partitions. They now get no index.
+
 **Flink** decoded a key's bytes leniently, so `61 FF` found the row of `a` and U+FFFD. JSON cannot name such a key. Matching nothing
 would miss its row in silence, so the job fails.
 

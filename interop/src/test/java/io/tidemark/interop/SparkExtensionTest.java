@@ -264,6 +264,40 @@ class SparkExtensionTest {
     }
 
     @Test
+    void rowsThatTidemarksCatalogHasCopiedAreNotTakenForPruned() {
+        both("CREATE TABLE lake.db.served USING iceberg AS SELECT bigint(hash(id)) id FROM range(300000)");
+        cluster.client
+                .follow("served", "lake", "db.served", null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
+        awaitHelp(extended, "tidemark.default.served");
+        String query = "SELECT id FROM tidemark.default.served WHERE id = hash(7L)";
+        assertThat(both(query)).hasSize(1);
+        assertThat(explain(extended, query)).contains("copies of the rows");
+    }
+
+    @Test
+    void aSeedDrawsTheSameRows() {
+        both(
+                "CREATE TABLE lake.db.drawn USING iceberg TBLPROPERTIES ('read.split.open-file-cost'='999999999') AS SELECT id FROM range(0, 4000, 1, 2)");
+        cluster.client
+                .follow("drawn", "lake", "db.drawn", null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
+        awaitHelp(extended, "lake.db.drawn");
+        String few = "(SELECT id FROM lake.db.drawn WHERE id BETWEEN 1980 AND 2020)";
+        for (String query : List.of(
+                "SELECT id FROM " + few + " TABLESAMPLE (50 PERCENT) REPEATABLE (3)",
+                "SELECT id, rand(4) FROM " + few)) {
+            // The other Spark's table may list its files in another order.
+            extended.sql("SET spark.tidemark.enabled=false");
+            List<List<String>> scanned = extended.sql(query).rows();
+            extended.sql("RESET spark.tidemark.enabled");
+            assertThat(extended.sql(query).rows()).as(query).containsExactlyInAnyOrderElementsOf(scanned);
+        }
+    }
+
+    @Test
     void timeTravelAndBranchesReadTheirOwnSnapshots() {
         awaitHelp(extended, Kind.COPIED.table);
         both("ALTER TABLE lake.db.copied CREATE TAG earlier");

@@ -21,6 +21,9 @@ final class FilesByLocation {
         SortedMap<String, F> found = new TreeMap<>();
         for (F file : scan.files()) {
             String path = scan.location(file);
+            if (Locations.isCopy(path)) {
+                throw new NoIndex("Tidemark's catalog has already planned copies of the rows");
+            }
             if (!names.contains(name(path))) {
                 continue;
             }

@@ -17,6 +17,8 @@ import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
 import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.Rand;
+import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin;
@@ -31,6 +33,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.types.ArrayType;
 import scala.collection.immutable.Seq;
@@ -44,7 +47,7 @@ final class Narrowing {
     private Narrowing() {}
 
     static LogicalPlan everywhere(LogicalPlan plan) {
-        if (seesHowItIsRead(plan)) {
+        if (seesHowItIsRead(plan) || drawsBySeed(plan)) {
             return plan;
         }
         LogicalPlan node = Scala.mapChildren(plan, Narrowing::everywhere);
@@ -72,6 +75,15 @@ final class Narrowing {
                                 || part instanceof InputFileBlockLength
                                 || (part instanceof InputFileName
                                         && Scala.nodes(node).anyMatch(Join.class::isInstance)));
+    }
+
+    /** A seed repeats its numbers only for the same partitions. */
+    private static boolean drawsBySeed(LogicalPlan node) {
+        return node instanceof Sample
+                || (!node.deterministic()
+                        && Scala.parts(node)
+                                .anyMatch(part -> (part instanceof Rand even && !even.hideSeed())
+                                        || (part instanceof Randn normal && !normal.hideSeed())));
     }
 
     private static LogicalPlan byFilter(Filter filter) {
