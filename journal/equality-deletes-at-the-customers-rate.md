@@ -74,7 +74,4 @@ and the output does not tell which step took the time. So these runs do not show
 
 Each run printed `FAULT: This server no longer sequences the table` at 237 s. That is after the signal to stop, so the shutdown is the likely cause, but this was not confirmed.
 
-## What is left
-
-- A round is about twenty round trips in turn: 1.6 s with S3's delay, of which 0.7 s went to the new files' own deletes. A fresh read waits for one and a half rounds. Only a read that allows a lag is quick.
-- The comparison with the source in the background reads the key column once for each million deleted keys.
+The time went to [the comparison with the source](verifying-in-one-pass.md). [The backlog](the-backlog-of-a-followed-build.md) has an entry of its own.

@@ -82,3 +82,24 @@ The failover check has not been run on this design, and neither has any cluster 
 
 The first run on this design failed, with 10 faults of the 20 that it needs. The shell that had started it ended while a server was frozen, so the kernel sent that orphaned group SIGHUP, and the server left with status 129.
 Its ten faults paused commits for at most 1.7 s and lookups for 0.2 s. Started under `setsid`, with no change to the check, it passed: 22 faults, 1.7 s and 0.9 s. Both ran on a folder, on 32 cores.
+
+## A second look at the rise
+
+**The main job on a followed table had no limit at all.** I read `tidemark_store_limit` each second at full size. Through imports it was 28 to 77, but for the moments of a measure, and through followed backfills 0.
+Who is writing is read from the table's snapshots, and a follower that waits for its index has only one. The source's commits took 0.4 to 2.7 s at the median in those jobs. Such a table now counts as written.
+That was not run again at full size. The benchmark's writers take turns under one lock and share their process with the gateway, so the store may not be all that they waited for.
+
+**A lower priority did not help.** The first probe of priorities had compared only medians. A new one timed 16 ms of work with a dozen wake-ups, beside six spinners on three cores. Then two clusters ran side by side, each on four cores with four more for MinIO.
+
+| Background threads | The probe's p50 and p90, ms | Real writes' p50 and p90, idle | The same in builds | Rise of the p99, from 580 writes |
+| --- | --- | --- | --- | --- |
+| None | 16.4, 16.6 | | | |
+| Nice 10 | 16.1, 25.3 | 25.9, 40.4 | 28.9, 51.1 | +27 (-5 to 45) |
+| Nice 10, slices of 10 ms | 15.9, 22.5 | | | |
+| Nice 19 | 15.9, 16.1 | 24.5, 37.7 | 29.3, 52.0 | +39 (0 to 76) |
+| `SCHED_IDLE` | 15.9, 16.0 | | | |
+
+So what is left on a nearby MinIO is probably no wait for the worker's threads, and nice 10 stays. In another run, on three busy cores, the p99 rose by 3% (-9 to 20). There the p90 of uploads rose by 3.6 ms, and that of commit calls by 1.6 ms.
+The writer's own entries and the store's queue remain as suspects.
+
+With S3's delay, 2,757 idle writes and 2,891 in builds gave +4% (-4 to 18), on three cores of a busy machine. That run had 18 cycles, and a verdict needs 20.

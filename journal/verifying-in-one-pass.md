@@ -33,6 +33,13 @@ The comparison also gives the live rows, so verifying another index reads only i
 Under 67 million rows the server worked alone, and read a group of 128 files in turn. Workers now take over from 4 million rows, in groups that fill their slots.
 
 `verify` and `repair` held every file unpacked, at 1,350 bytes each. `verify` now keeps 36 bytes for each, and `repair` goes by steps. Making lost deletes again still needs the list.
+Servers of 480 MiB, which can list 372,000 files, verified 400,000 in 42 s and repaired them in 5 s. Ten million were not tried.
+
+## Results
+
+On 1,200 files, with 18 cores and the standard rate, both indexes were verified side by side in 46, 45, 36 and 46 s. All four runs had no fault. On five cores, 240 files with 8 million deleted keys took 56 s for both.
+
+A routine comparison could begin together with a large table's first build, so it now waits for builds, for up to an hour.
 
 ## What is left
 

@@ -132,12 +132,14 @@ public final class CustomerJob implements AutoCloseable {
                     describe("both", job),
                     String.format(
                             Locale.ROOT,
-                            "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d",
+                            "commits  %d of %d passed; during the job p50 %.0f ms, p99 %.0f ms of %d; afterwards %.0f and %.0f ms",
                             commits.passed(),
                             commits.due(),
                             writes.p50(),
                             writes.p99(),
-                            writes.count()),
+                            writes.count(),
+                            commits.whenReadyMs().write().p50(),
+                            commits.whenReadyMs().write().p99()),
                     describe(lookups.getFirst()),
                     describe(lookups.getLast()),
                     "checked  " + checked.answers() + " answers and both indexes: "

@@ -6,6 +6,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class SourceChecks {
     private static final Logger LOG = LoggerFactory.getLogger(SourceChecks.class);
     private static final Duration SHORTEST_PAUSE = Duration.ofMinutes(10);
+    private static final Duration LONGEST_WAIT_FOR_A_BUILD = Duration.ofHours(1);
     private static final Duration FIRST_PAUSE_AFTER_A_FAILURE = Duration.ofSeconds(2);
     /** A pause is this many times as long as the comparison before it. */
     private static final int RESTING_FACTOR = 200;
@@ -111,8 +113,10 @@ final class SourceChecks {
 
     private boolean isDue(TableState state) {
         long now = term.scheduler().nanoTime();
+        long delay =
+                state.indexes().values().stream().anyMatch(Index::building) ? LONGEST_WAIT_FOR_A_BUILD.toNanos() : 0;
         return now - retryNanos >= 0
-                && (doubted.get() != NONE || doubtsHistory(state) || (hasChanged(state) && now - dueNanos >= 0));
+                && (doubted.get() != NONE || doubtsHistory(state) || (hasChanged(state) && now - dueNanos >= delay));
     }
 
     /** Nodes below level 4 believed writers' counts, so a table is compared once more when the last of them has gone. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.isolation.Writers;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
@@ -174,6 +175,17 @@ class FollowedUpsertsTest {
                             () -> story.state().index("leg").coverage().debt().isEmpty());
                     assertThat(story.equalTo("leg", 1L)).hasSize(firstSmallId + smallFiles);
                 });
+    }
+
+    @Test
+    void aSourceCountsAsWrittenWhileItsFollowerWaitsForAnIndex() {
+        tell(this::upsertOneRow, (story, _) -> {
+            long fiveMinutesOn =
+                    story.state().snapshots().lastEntry().getValue().timeMillis() + 300_000;
+
+            assertThat(Writers.of(List.of(story.state()), fiveMinutesOn)).hasSize(1);
+            story.client.execute(new FollowCommand.CatchUp());
+        });
     }
 
     @Test
