@@ -34,3 +34,6 @@ Now the look asks side by side, the first look reads the commits after a checkpo
 
 Hand-written logs on MinIO showed two paths that we read otherwise than a URI means them. `//other/a` lost its bucket, so the file of that name in the table's own bucket was read. `x//a` and `./x/a` went to S3 as written, or were refused.
 Iceberg's S3 client keeps a doubled slash, but Delta's readers go through Hadoop's paths, which drop it. A log's path is now normalized before it meets the allowed places.
+
+**In the history check.** Its writer is delta-rs, which starts in a second where Spark would take a core from the nodes. It merges, deletes, compacts, restores, cleans its log and vacuums a partitioned table, but writes no deletion vectors.
+The judge is the one for Iceberg, unchanged, and a restore is no reason for `expired`. We had not expected that a vacuum makes two versions, so the writer reports those on the way too. Following needs level 4, so it begins amid the faults.

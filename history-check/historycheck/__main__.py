@@ -132,6 +132,7 @@ def _parser() -> argparse.ArgumentParser:
     remote.add_argument(
         "--source", type=Path, help="an empty folder for a table to follow; see docs/history-check.md for its catalog"
     )
+    remote.add_argument("--delta-source", type=Path, help="a new folder that the servers --allow, for a Delta table")
 
     commands.add_parser("judge", help="judge a record").add_argument(
         "--dir", type=Path, required=True, help="holds the record"

@@ -26,6 +26,7 @@ async def trial(folder: Path, options: Namespace) -> None:
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
         arguments += [f"--java-writer={cluster.java_writer.url}", f"--lull={options.lull}"]
         arguments += [f"--source={cluster.source}", f"--bulk-rows={options.bulk_rows}"]
+        arguments += [f"--delta-source={cluster.source / 'delta'}"]
         clients = await asyncio.create_subprocess_exec(
             sys.executable,
             "-m",

@@ -44,6 +44,14 @@ def record(options: Namespace) -> None:
         run.deadline = now() + _PATIENCE_SECONDS + options.lull
         run.stopping.set()
 
+    def follow_delta() -> None:
+        """That needs the newest feature level, so it begins amid the faults."""
+        if Client(pruner.session, "delta").await_newest_level():
+            follower = Follower(run, options.delta_source, delta=True)
+            followers.append(follower)
+            follower.create()
+            _together(run, follower.clients())
+
     try:
         creations = [partial(_create, one) for one in [*sessions, *large, pruner.session]]
         _together(run, [*creations, *(one.create for one in followers)])
@@ -56,6 +64,7 @@ def record(options: Namespace) -> None:
         clients += [work for follower in followers for work in follower.clients()]
         clients += [work for bulk in bulks for work in bulk.clients()]
         clients += pruner.clients()
+        clients += [follow_delta] if options.delta_source else []
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])

@@ -1,4 +1,4 @@
-"""The clients of a followed table: a stock Iceberg writer of its source, a builder and readers."""
+"""The clients of a followed table: a stock Iceberg or Delta writer of its source, a builder and readers."""
 
 import json
 import subprocess
@@ -32,13 +32,16 @@ class _Stored:
 
 
 class Follower:
-    """Each change of the source is recorded with the rows that it leaves, so the judge needs no model of Iceberg."""
+    """Each change of the source is recorded with the rows that it leaves, so the judge needs no model of its format."""
 
-    def __init__(self, run: Run, folder: Path) -> None:
-        self._session = Session(run, Table(f"followed{run.seed}", [], len(_IDS), 3600, 3600, 0))
+    def __init__(self, run: Run, folder: Path, delta: bool = False) -> None:
+        self._delta = folder.absolute().as_uri() if delta else None
+        name = f"followed{'_delta' if delta else ''}{run.seed}"
+        self._session = Session(run, Table(name, [], len(_IDS), 3600, 3600, 0))
         self._writer = Client(self._session, "source")
         properties = catalog_properties(folder)
-        command = [str(_CHECK_HISTORY), "iceberg-source", properties["uri"], properties["warehouse"], *SOURCE_COLUMNS]
+        writer = ["delta-source", str(folder)] if delta else ["iceberg-source", properties["uri"], str(folder)]
+        command = [str(_CHECK_HISTORY), *writer, *SOURCE_COLUMNS]
         self._source = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self._ancestry: list[tuple[int, dict[str, _Stored]]] = []
         self._snapshots: list[int] = []
@@ -48,8 +51,8 @@ class Follower:
 
     def create(self) -> None:
         self._upsert(_IDS)
-        request = {"table": self._session.table.name, "catalog": CATALOG, "source": "db.source"}
-        created = self._writer.insist("follow", request)
+        source = {"delta": self._delta} if self._delta else {"catalog": CATALOG, "source": "db.source"}
+        created = self._writer.insist("follow", {"table": self._session.table.name, **source})
         if not created.ok and created.error != "exists":
             raise SystemExit(f"Cannot follow the source: {created.reply}")
 
@@ -77,13 +80,13 @@ class Follower:
                 gone = random.sample(sorted(live), 3)
                 positions = sorted([live[key].file, live[key].position] for key in gone)
                 kept = {key: stored for key, stored in live.items() if key not in gone}
-                self._commit({"operation": "delete", "positions": positions}, kept)
+                self._commit({"operation": "delete", "positions": positions, "keys": gone}, kept)
             elif choice < 0.88:
                 self._commit({"operation": "rewrite", "write": [stored.row for stored in live.values()]}, {})
             elif choice < 0.94 and len(self._ancestry) > 2:
                 del self._ancestry[-random.randint(1, 2) :]
                 snapshot, rows = self._ancestry.pop()
-                self._commit({"operation": "rollback", "to": snapshot}, rows)
+                self._commit({"operation": "restore" if self._delta else "rollback", "to": snapshot}, rows)
             else:
                 self._ancestry.clear()
                 self._commit({"operation": "expire"}, live)
@@ -104,7 +107,9 @@ class Follower:
         self._snapshots.append(reply["snapshot_id"])
         rows = [[dict(zip(SOURCE_COLUMNS, stored.row)).get(name) for name in ALL_COLUMNS] for stored in live.values()]
         request = {"operation": change["operation"], "rows": rows}
-        self._writer.run.api.recorder.add(Call("source", self._session.table.name, "", start, end, request, 200, reply))
+        for snapshot in [*reply.pop("on_the_way", []), reply["snapshot_id"]]:
+            made = reply | {"snapshot_id": snapshot}
+            self._writer.run.api.recorder.add(Call("source", self._session.table.name, "", start, end, request, 200, made))
 
     def _build(self) -> None:
         """A new index replaces the last one on its column, so that builds go on beside the source's cleanup."""
@@ -137,7 +142,7 @@ class Follower:
                 index = self._indexes[column]
                 note = {"index": index, "column": column, "covered": index in self._covering}
                 found = client.call("lookup", request, note, server)
-                if found.ok and "rows" in found.reply and client.random.random() < 0.3:
+                if found.ok and "rows" in found.reply and client.random.random() < 0.3 and not self._delta:
                     # Any server plans the same lookup as an Iceberg scan of the snapshot that was read.
                     condition = {"type": "in", "term": column, "values": request["in"]}
                     plan = {"filter": condition, "snapshot-id": found.reply["snapshot_id"]}

@@ -3,7 +3,6 @@
 import itertools
 from collections.abc import Callable
 
-from ..record import HELD_LEVEL
 from .audit import scan_everywhere
 from .session import Client, Run, Session
 from .tables import Table, name_prefix
@@ -23,8 +22,7 @@ class Pruner(Client):
         scan_everywhere(self)
 
     def _work(self) -> None:
-        while self.rest(1) and self.insist("table", {}).reply["feature_level"] <= HELD_LEVEL:
-            pass
+        self.await_newest_level()
         for number in itertools.takewhile(lambda _: self.rest(0.5), itertools.count()):
             column = self.random.choice(["postcode", "depot", "id"])
             condition = self.table.condition([column], "sorted", self.random)

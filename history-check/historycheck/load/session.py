@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
-from ..record import Call, Json, now
+from ..record import HELD_LEVEL, Call, Json, now
 from .api import Api
 from .lake import Lake
 from .tables import COLUMNS, Table
@@ -85,6 +85,12 @@ class Client:
     def rest(self, mean_seconds: float) -> bool:
         """Returns whether the load goes on."""
         return not self.run.stopping.wait(self.random.uniform(0, 2 * mean_seconds))
+
+    def await_newest_level(self) -> bool:
+        """Returns whether the load goes on."""
+        while self.rest(1) and self.insist("table", {}).reply["feature_level"] <= HELD_LEVEL:
+            pass
+        return not self.run.stopping.is_set()
 
     def check_deadline(self) -> None:
         if now() > self.run.deadline:
