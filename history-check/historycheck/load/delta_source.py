@@ -1,4 +1,4 @@
-"""A stock Delta writer, which is delta-rs. It takes one change on each line, and replies with the versions that it made."""
+"""The stock Delta writer delta-rs. It takes one change on each line, and replies with the versions that it made."""
 
 import json
 import sys

@@ -109,7 +109,8 @@ class Follower:
         request = {"operation": change["operation"], "rows": rows}
         for snapshot in [*reply.pop("on_the_way", []), reply["snapshot_id"]]:
             made = reply | {"snapshot_id": snapshot}
-            self._writer.run.api.recorder.add(Call("source", self._session.table.name, "", start, end, request, 200, made))
+            call = Call("source", self._session.table.name, "", start, end, request, 200, made)
+            self._writer.run.api.recorder.add(call)
 
     def _build(self) -> None:
         """A new index replaces the last one on its column, so that builds go on beside the source's cleanup."""
