@@ -53,6 +53,8 @@ about 2 MiB of copies in its tasks and as much in its tokens.
 
 ## The shares
 
+These have since become [one tree of accounts](one-tree-of-accounts-for-the-heap.md).
+
 Work draws on shares of the heap. A request whose need does not fit within half a second gets 503, and an answer that has
 already begun waits its turn. Small parts, small commits and point lookups draw on none.
 

@@ -5,13 +5,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The allowance of a reader that has no budget and no clear end. A usual file costs it nothing. One that inflates must
+ * The allowance of a reader that has no clear end, and so no account. A usual file costs it nothing. One that inflates must
  * find room in the heap as it is, so that it ends in an error and not in the death of the process.
  */
 public final class HeapRoom implements Allowance {
     private static final long FREE_BYTES = 48 << 20;
     private static final long LARGE_BYTES = 16 << 20;
-    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long HEAP_BYTES = Heap.OF_PROCESS.sizeOf(HeapAccount.ALL);
     private static final Object ONE_AT_A_TIME = new Object();
 
     private final AtomicLong taken = new AtomicLong();
@@ -30,9 +30,7 @@ public final class HeapRoom implements Allowance {
         this.file = file;
     }
 
-    @Override
-    public void take(long bytes) {
-        long total = taken.addAndGet(bytes);
+    void refuseIfItCanNeverFit(long total) {
         if (total > HEAP_BYTES / 3) {
             throw new NoRoomException(
                     ErrorCode.TOO_LARGE,
@@ -40,10 +38,16 @@ public final class HeapRoom implements Allowance {
                             + " MiB. Give the nodes more memory.",
                     file);
         }
+    }
+
+    @Override
+    public void take(long bytes) {
+        long total = taken.addAndGet(bytes);
+        refuseIfItCanNeverFit(total);
         if (total > FREE_BYTES && !fits(bytes)) {
             // Most of a full heap is garbage, and nothing else tells how much.
             System.gc();
-            if (!fits(bytes) && HeapCaches.empty()) {
+            if (!fits(bytes) && Heap.OF_PROCESS.emptyCaches()) {
                 System.gc();
             }
             if (!fits(bytes)) {

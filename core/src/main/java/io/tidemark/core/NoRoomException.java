@@ -16,6 +16,11 @@ public final class NoRoomException extends TidemarkException {
         this.file = file;
     }
 
+    static NoRoomException forNow(String reason) {
+        return new NoRoomException(
+                ErrorCode.UNAVAILABLE, "This server is overloaded: " + reason + ". Try again, or use another server.");
+    }
+
     /** The location of the file that can never fit, if that is what the error says. */
     public static Optional<String> fileTooLargeIn(TidemarkException error) {
         return error instanceof NoRoomException refusal && error.code() == ErrorCode.TOO_LARGE

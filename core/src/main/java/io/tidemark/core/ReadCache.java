@@ -24,6 +24,7 @@ public final class ReadCache {
     private record Weighed(Object value, int bytes) {}
 
     private final Scheduler scheduler;
+    private final long budgetBytes;
     private final Cache<CacheKey, Weighed> values;
     // Loads wait through the scheduler, not inside the cache's own locks.
     private final Map<CacheKey, CompletableFuture<Object>> loading;
@@ -33,6 +34,11 @@ public final class ReadCache {
     private final @Nullable Set<CacheKey> ahead;
 
     public ReadCache(Scheduler scheduler, long budgetBytes) {
+        this(scheduler, budgetBytes, Heap.OF_PROCESS);
+    }
+
+    ReadCache(Scheduler scheduler, long budgetBytes, Heap heap) {
+        this.budgetBytes = budgetBytes;
         this.scheduler = scheduler;
         this.loading = new ConcurrentHashMap<>();
         this.ahead = null;
@@ -44,12 +50,13 @@ public final class ReadCache {
                 .weigher((CacheKey key, Weighed entry) -> entry.bytes())
                 .build();
         if (budgetBytes > 0) {
-            HeapCaches.add(values);
+            heap.addCache(values, budgetBytes);
         }
     }
 
     private ReadCache(ReadCache shared) {
         this.scheduler = shared.scheduler;
+        this.budgetBytes = shared.budgetBytes;
         this.values = shared.values;
         this.loading = shared.loading;
         this.forJobs = shared.forJobs;
@@ -142,8 +149,9 @@ public final class ReadCache {
         return forJobs;
     }
 
+    /** It has less while work holds much of the {@link Heap}. */
     public long budgetBytes() {
-        return values.policy().eviction().orElseThrow().getMaximum();
+        return budgetBytes;
     }
 
     public long usedBytes() {

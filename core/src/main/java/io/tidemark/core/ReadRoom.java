@@ -1,15 +1,34 @@
 package io.tidemark.core;
 
+import java.lang.ref.Cleaner;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one read holds of the {@link ReadBudget}, or a part of that, such as one file's pages. Closing it gives back its parts too.
- * A refusal is a {@link NoRoomException}. Safe to share.
+ * What one read holds of {@link HeapAccount#PAGES}, or a part of that, such as one file's pages. Closing it gives back its parts
+ * too. It never waits, since those who waited while they held some could wait for each other: a refusal is a
+ * {@link NoRoomException}. Safe to share.
  */
 public final class ReadRoom implements Allowance, AutoCloseable {
-    private final ReadBudget.@Nullable Account account;
-    private final boolean frugal;
+    /** Claims are rounded down to this. So most point lookups have none, and a long read seldom changes its own. */
+    private static final long STEP_BYTES = 256 << 10;
+
+    private static final long SMALL_BYTES = 4 << 20;
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    /** Weak, so that a room that is dropped can still be collected. */
+    private static final Map<Tally, WeakReference<ReadRoom>> HOLDERS = new ConcurrentHashMap<>();
+
+    private enum Need {
+        EAGER,
+        FRUGAL,
+        MET
+    }
+
+    private final @Nullable Tally tally;
     private final ReadRoom whole;
     private final @Nullable ReadRoom parent;
     private final long mostOwn;
@@ -20,30 +39,45 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     private long withParts;
     private boolean closed;
 
-    ReadRoom(ReadBudget.@Nullable Account account, boolean frugal) {
-        this.account = account;
-        this.frugal = frugal;
+    private ReadRoom(@Nullable Tally tally) {
+        this.tally = tally;
         this.whole = this;
         this.parent = null;
         this.mostOwn = Long.MAX_VALUE;
     }
 
     private ReadRoom(ReadRoom parent, long mostOwn) {
-        this.account = parent.account;
-        this.frugal = parent.frugal;
+        this.tally = parent.tally;
         this.whole = parent.whole;
         this.parent = parent;
         this.mostOwn = mostOwn;
     }
 
+    /** For a read that takes more than it must, to be quick. */
+    public static ReadRoom eagerIn(Heap heap) {
+        return new ReadRoom(new Tally(heap, Need.EAGER));
+    }
+
+    /** For a read that takes only what its next rows need. Eager ones leave some for it. */
+    public static ReadRoom frugalIn(Heap heap) {
+        return new ReadRoom(new Tally(heap, Need.FRUGAL));
+    }
+
+    /** For what is in memory already, and so cannot be refused. */
+    public static ReadRoom holding(Heap heap, long bytes) {
+        ReadRoom room = new ReadRoom(new Tally(heap, Need.MET));
+        room.take(bytes);
+        return room;
+    }
+
     /** For work that cannot start again with less. It needs no closing. */
     public static ReadRoom uncounted() {
-        return new ReadRoom(null, false);
+        return new ReadRoom(null);
     }
 
     /** Whether memory is short, so that nothing should be read ahead. */
     public boolean frugal() {
-        return frugal;
+        return tally != null && tally.need != Need.EAGER;
     }
 
     /** @param action runs on the thread of a read that found no room, and must not wait */
@@ -52,8 +86,14 @@ public final class ReadRoom implements Allowance, AutoCloseable {
         return this;
     }
 
-    void askToMakeWay() {
-        makeWay.run();
+    /** For a read that was refused. Each that holds memory and {@linkplain #whenAskedToMakeWay can do without} is asked. */
+    public static void askAllToMakeWay() {
+        for (WeakReference<ReadRoom> holder : HOLDERS.values()) {
+            ReadRoom room = holder.get();
+            if (room != null) {
+                room.makeWay.run();
+            }
+        }
     }
 
     public ReadRoom part() {
@@ -123,11 +163,51 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     }
 
     private void add(long bytes) {
-        if (account != null) {
-            account.hold(whole.withParts + bytes, whole);
+        if (tally != null) {
+            tally.hold(whole.withParts + bytes, whole);
         }
         for (ReadRoom room = this; room != null; room = room.parent) {
             room.withParts += bytes;
+        }
+    }
+
+    /** A whole room's claim. If the room is dropped without being closed, the collector gives that back. */
+    private static final class Tally {
+        private final Heap.Claim claim;
+        private final long sixteenth;
+        private final Need need;
+        private boolean watched;
+
+        Tally(Heap heap, Need need) {
+            this.claim = heap.claim(HeapAccount.PAGES);
+            this.sixteenth = heap.sizeOf(HeapAccount.ALL) / 16;
+            this.need = need;
+        }
+
+        synchronized void hold(long bytes, ReadRoom room) {
+            long before = claim.bytes();
+            long wanted = bytes / STEP_BYTES * STEP_BYTES;
+            // Large reads leave some for small ones, and eager reads for frugal ones.
+            long leaving = (bytes > SMALL_BYTES ? sixteenth : 0) + (need == Need.EAGER ? 2 * sixteenth : 0);
+            if (wanted <= before || need == Need.MET) {
+                set(wanted);
+            } else if (!claim.raiseTo(wanted, leaving)) {
+                throw NoRoomException.forNow("other reads hold its memory");
+            }
+            if (before == 0 && wanted > 0) {
+                HOLDERS.put(this, new WeakReference<>(room));
+                if (!watched) {
+                    watched = true;
+                    CLEANER.register(room, () -> set(0));
+                }
+            }
+        }
+
+        private synchronized void set(long bytes) {
+            if (bytes == 0 && claim.bytes() > 0) {
+                HOLDERS.remove(this);
+            }
+            claim.set(bytes);
         }
     }
 }

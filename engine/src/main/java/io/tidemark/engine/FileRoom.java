@@ -1,7 +1,6 @@
 package io.tidemark.engine;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.HeapShare;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
@@ -11,9 +10,11 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -50,7 +51,7 @@ public final class FileRoom {
     private final LongSupplier smallestHeapBytes;
     private final Supplier<List<TableState>> openTables;
     private final AtomicLong filesOnTheirWay = new AtomicLong();
-    private final HeapShare longListings = new HeapShare(1);
+    private final AtomicBoolean inLongListing = new AtomicBoolean();
 
     public FileRoom(LongSupplier smallestHeapBytes, Supplier<List<TableState>> openTables) {
         this.smallestHeapBytes = smallestHeapBytes;
@@ -142,9 +143,17 @@ public final class FileRoom {
                     return store.list(folder, limit);
                 }
                 List<ObjectInfo> first = store.list(folder, FEW_FILES);
-                return first.size() < FEW_FILES
-                        ? first
-                        : longListings.during(scheduler, 1, () -> whole(store, folder, first));
+                if (first.size() < FEW_FILES) {
+                    return first;
+                }
+                while (inLongListing.getAndSet(true)) {
+                    scheduler.sleep(Duration.ofMillis(10));
+                }
+                try {
+                    return whole(store, folder, first);
+                } finally {
+                    inLongListing.set(false);
+                }
             }
         };
     }

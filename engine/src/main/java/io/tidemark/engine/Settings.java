@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.tail.TailBudget;
 import io.tidemark.timeline.state.PackedFiles;
 import java.util.Map;
 
@@ -56,7 +57,6 @@ public record Settings(
         long digestMillis,
         long pageFiles,
         long receiptsPerRun) {
-    private static final int TAIL_BYTES_PER_KEY = 9;
 
     public static final Settings DEFAULT = new Settings(
             60_000,
@@ -70,7 +70,7 @@ public record Settings(
             20_000_000,
             4,
             250_000_000,
-            Runtime.getRuntime().maxMemory() / 4 / TAIL_BYTES_PER_KEY,
+            Runtime.getRuntime().maxMemory() / 4 / TailBudget.BYTES_PER_KEY,
             1 << 19,
             512 << 20,
             1024,

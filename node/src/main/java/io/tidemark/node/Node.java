@@ -1,6 +1,7 @@
 package io.tidemark.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
@@ -140,11 +141,7 @@ public final class Node implements AutoCloseable {
         stops.push(metrics::close);
 
         HttpServer http = new HttpServer(
-                options.address(),
-                security,
-                Runtime.getRuntime().maxMemory(),
-                IcebergRoutes::errorReply,
-                metrics.registry());
+                options.address(), security, Heap.OF_PROCESS, IcebergRoutes::errorReply, metrics.registry());
         stops.push(http::close);
         url = options.url(http.port(), security.serverTls().isPresent());
         String name = Objects.requireNonNullElse(options.name, URI.create(url).getAuthority());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
@@ -60,7 +61,7 @@ class IcebergErrorsTest {
                 HttpServer server = new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
-                        1 << 24,
+                        new Heap(1 << 24),
                         IcebergRoutes::errorReply,
                         new SimpleMeterRegistry())) {
             HttpRequest commit = HttpRequest.newBuilder(

@@ -3,6 +3,7 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.Heap;
 import io.tidemark.node.api.IcebergRoutes;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Route;
@@ -34,7 +35,7 @@ class LateCopiesTest {
     private final HttpServer freezing = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
-            1 << 24,
+            new Heap(1 << 24),
             IcebergRoutes::errorReply,
             new SimpleMeterRegistry());
     private TestCluster cluster;

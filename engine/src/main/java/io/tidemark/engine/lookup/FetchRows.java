@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.ReadBudget;
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
@@ -45,7 +45,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
 
     @Override
     public Fetched run(NodeContext node) {
-        try (ReadRoom task = ReadBudget.OF_PROCESS.eager()) {
+        try (ReadRoom task = ReadRoom.eagerIn(Heap.OF_PROCESS)) {
             return fetch(node, task.part(MOST_BYTES));
         }
     }

@@ -2,9 +2,9 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.NoRoomException;
-import io.tidemark.core.ReadBudget;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -116,7 +116,7 @@ final class ResumingRows extends Lookahead<Row> {
     }
 
     private ReadRoom newRoom(boolean frugal) {
-        return (frugal ? ReadBudget.OF_PROCESS.frugal() : ReadBudget.OF_PROCESS.eager())
+        return (frugal ? ReadRoom.frugalIn(Heap.OF_PROCESS) : ReadRoom.eagerIn(Heap.OF_PROCESS))
                 .whenAskedToMakeWay(this::makeWay);
     }
 
@@ -134,7 +134,7 @@ final class ResumingRows extends Lookahead<Row> {
             long rowBytes = last == null ? 0 : COPIES_OF_A_ROW * RowSize.of(last.values());
             boolean stalled = stalled();
             if (rows != null && rowBytes < room.bytesWithParts() && (stalled || !room.frugal())) {
-                ReadRoom ofRow = ReadBudget.OF_PROCESS.holding(rowBytes).whenAskedToMakeWay(this::makeWay);
+                ReadRoom ofRow = ReadRoom.holding(Heap.OF_PROCESS, rowBytes).whenAskedToMakeWay(this::makeWay);
                 startAgain(true);
                 rowInUse = ofRow;
             }
@@ -172,7 +172,7 @@ final class ResumingRows extends Lookahead<Row> {
                 boolean wasFrugal = room.frugal();
                 startAgain(true);
                 if (wasFrugal) {
-                    ReadBudget.OF_PROCESS.askToMakeWay();
+                    ReadRoom.askAllToMakeWay();
                     // Answers that ran out together must not come back together.
                     scheduler.sleep(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
                     scheduler.betweenSteps();

@@ -2,7 +2,8 @@ package io.tidemark.engine.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ReadBudget;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.timeline.state.TableState;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -34,7 +35,7 @@ class ResumingRowsTest {
     void aLargeRowStaysCountedUntilItsTakerIsCutOff() {
         ResumingRows stopped = threeRowsHolding(0.3, "x".repeat(4 << 20));
         AtomicLong countedWhenStuck = new AtomicLong();
-        stopped.whenStuckOnALargeRow(() -> countedWhenStuck.set(ReadBudget.OF_PROCESS.drawnBytes()));
+        stopped.whenStuckOnALargeRow(() -> countedWhenStuck.set(Heap.OF_PROCESS.heldOf(HeapAccount.PAGES)));
         stopped.next();
 
         assertThat(threeRowsHolding(0.3)).toIterable().hasSize(3);

@@ -3,6 +3,9 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
@@ -43,6 +46,12 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Inspects and opens the Parquet files of a store. */
 public final class ParquetFiles {
+    /** The bytes, Thrift's objects and the footer that is made of them. */
+    private static final long HEAP_PER_FOOTER_BYTE = 16;
+
+    /** Hundreds of these fit at once, so they never wait. */
+    private static final int SMALL_FOOTER_BYTES = 16 << 10;
+
     /** Reading this much costs no more than the request for a footer does. */
     public static final int WHOLE_FILE_BYTES = 256 << 10;
 
@@ -106,7 +115,7 @@ public final class ParquetFiles {
         return inspectForeign(
                 location,
                 WHOLE_FILE_BYTES,
-                FooterTurns.CHECKING,
+                HeapAccount.CHECKED_FOOTERS,
                 file -> file.bind(schema, bind.apply(file.fields()), ValueCheck.Reach.DOUBTFUL));
     }
 
@@ -115,7 +124,7 @@ public final class ParquetFiles {
         return inspectForeign(
                 location,
                 BlockSums.SMALL_FILE_BYTES,
-                FooterTurns.CHECKING,
+                HeapAccount.CHECKED_FOOTERS,
                 file -> file.bind(schema, bind.apply(file.fields()), ValueCheck.Reach.DOUBTFUL_TO_OTHERS));
     }
 
@@ -137,7 +146,7 @@ public final class ParquetFiles {
     private ParquetSource inspectFooter(String location, Function<Inspection, ParquetSource> bound) {
         return store instanceof TakeIn takeIn
                 ? asInput(location, () -> inTakeIn(takeIn, location, bound))
-                : inspectForeign(location, 0, FooterTurns.DECODING, bound);
+                : inspectForeign(location, 0, HeapAccount.DECODED_FOOTERS, bound);
     }
 
     /** For a file that a table already has, whose dead rows may hold anything. Reading a row checks it. */
@@ -145,7 +154,7 @@ public final class ParquetFiles {
         return inspectForeign(
                 location,
                 WHOLE_FILE_BYTES,
-                FooterTurns.DECODING,
+                HeapAccount.DECODED_FOOTERS,
                 file -> file.source().withBinding(bind.apply(file.fields()).inspected(null, false, false)));
     }
 
@@ -154,7 +163,7 @@ public final class ParquetFiles {
         StoredFile stored = stored(source);
         StoredFile file = source.size() <= WHOLE_FILE_BYTES ? preloaded(stored, stored.read(0, source.size())) : stored;
         Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
-        return FooterTurns.CHECKING.during(scheduler, source.footerLength(), () -> {
+        return inTurn(HeapAccount.CHECKED_FOOTERS, source.footerLength(), () -> {
             try {
                 return Inspection.of(file, source.size(), trailer, null, scheduler)
                         .bind(schema, source.binding(), ValueCheck.Reach.DOUBTFUL_TO_OTHERS)
@@ -167,7 +176,7 @@ public final class ParquetFiles {
 
     /** Describes a file that a {@link ParquetWriter} wrote. */
     public ParquetSource inspectOwn(String location, long size) {
-        return inspect(new StoredFile(store, location, null), size, null, FooterTurns.OF_OWN_FILES, Inspection::source)
+        return inspect(new StoredFile(store, location, null), size, null, HeapAccount.OWN_FOOTERS, Inspection::source)
                 .withBinding(Binding.BY_FIELD_ID);
     }
 
@@ -347,7 +356,7 @@ public final class ParquetFiles {
         }
         StoredFile file = stored(source);
         Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
-        return FooterTurns.CHECKING.during(scheduler, source.footerLength(), () -> {
+        return inTurn(HeapAccount.CHECKED_FOOTERS, source.footerLength(), () -> {
             FileMetaData metadata = trailer.decode();
             return MisleadingValues.areIn(file, Footer.of(trailer, metadata), metadata, scheduler);
         });
@@ -359,7 +368,7 @@ public final class ParquetFiles {
 
     private <T> T fromFooter(ParquetSource source, List<Column> columns, BiFunction<FileMetaData, Projection, T> read) {
         Trailer trailer = committedTrailer(source, start -> stored(source).read(start, source.size()));
-        return FooterTurns.DECODING.during(scheduler, source.footerLength(), () -> {
+        return inTurn(HeapAccount.DECODED_FOOTERS, source.footerLength(), () -> {
             FileMetaData metadata = trailer.decode();
             Projection projection =
                     new Projection(source.location(), Footer.of(trailer, metadata), source.binding(), columns);
@@ -373,7 +382,7 @@ public final class ParquetFiles {
 
     public FileOutline outlineOf(String location) {
         if (!(store instanceof TakeIn takeIn)) {
-            return inspectForeign(location, 0, FooterTurns.DECODING, Inspection::outline);
+            return inspectForeign(location, 0, HeapAccount.DECODED_FOOTERS, Inspection::outline);
         }
         return takeIn.surveyOf(location)
                 .orElseGet(() -> asInput(location, () -> inTakeIn(takeIn, location, file -> file.survey(takeIn))))
@@ -418,6 +427,13 @@ public final class ParquetFiles {
         return new StoredFile(new PreloadedFile(file.store(), file.location(), whole), file.location(), file.etag());
     }
 
+    private <T> T inTurn(HeapAccount account, int footerBytes, Supplier<T> work) {
+        long estimate = Math.min(HEAP_PER_FOOTER_BYTE * footerBytes, Heap.OF_PROCESS.sizeOf(account));
+        return footerBytes > SMALL_FOOTER_BYTES
+                ? HeapGate.during(scheduler, Heap.OF_PROCESS.claim(account), estimate, work)
+                : work.get();
+    }
+
     private Footer footer(ParquetSource source) {
         return footer(source, start -> stored(source).read(start, source.size()));
     }
@@ -441,8 +457,7 @@ public final class ParquetFiles {
     private Footer readFooter(ParquetSource source, LongFunction<byte[]> bytesFrom) {
         // Fetched before the turn, or one store that hangs would hold up the reads of every other.
         Trailer trailer = committedTrailer(source, bytesFrom);
-        return FooterTurns.DECODING.during(
-                scheduler, source.footerLength(), () -> Footer.of(trailer, trailer.decode()));
+        return inTurn(HeapAccount.DECODED_FOOTERS, source.footerLength(), () -> Footer.of(trailer, trailer.decode()));
     }
 
     private static Trailer committedTrailer(ParquetSource source, LongFunction<byte[]> bytesFrom) {
@@ -479,7 +494,7 @@ public final class ParquetFiles {
     private <T> T inTakeIn(
             TakeIn takeIn, StoredFile file, long size, byte @Nullable [] end, Function<Inspection, T> use) {
         byte[] whole = takeIn.wholeIfAllowed(file, size, end == null ? new byte[0] : end);
-        return inspect(file, size, whole == null ? end : whole, FooterTurns.CHECKING, found -> {
+        return inspect(file, size, whole == null ? end : whole, HeapAccount.CHECKED_FOOTERS, found -> {
             takeIn.noteFooter(found);
             Footer footer = found.footer();
             if (store instanceof TakeIn && takeIn.mayCacheFooter(footer.sizeInBytes())) {
@@ -490,7 +505,7 @@ public final class ParquetFiles {
     }
 
     /** @param wholeBytes a file of up to this size is read whole */
-    private <T> T inspectForeign(String location, long wholeBytes, FooterTurns turns, Function<Inspection, T> use) {
+    private <T> T inspectForeign(String location, long wholeBytes, HeapAccount turns, Function<Inspection, T> use) {
         return asInput(location, () -> {
             ObjectInfo info = stat(location);
             StoredFile file = new StoredFile(store, location, info.etag());
@@ -507,11 +522,11 @@ public final class ParquetFiles {
 
     /** The result must not keep the decoded footer, which is counted only until then. */
     private <T> T inspect(
-            StoredFile file, long size, byte @Nullable [] end, FooterTurns turns, Function<Inspection, T> use) {
+            StoredFile file, long size, byte @Nullable [] end, HeapAccount turns, Function<Inspection, T> use) {
         byte[] tail = end == null ? Trailer.tailOf(file, size) : end;
         byte[] all = file.etag() != null && tail.length == size ? tail : null;
-        return turns.during(
-                scheduler,
+        return inTurn(
+                turns,
                 Trailer.lengthOf(file, size, tail),
                 () -> use.apply(Inspection.of(file, size, Trailer.find(file, size, tail), all, scheduler)));
     }

@@ -1,6 +1,8 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.ObjectPool;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -26,28 +28,24 @@ final class ExternalSort {
     private final KeptPieces store;
     private final Scheduler scheduler;
     private final RunLimits limits;
-    private final SortShare.Budget budget;
+    private final Heap heap;
     private final ObjectPool<Layout, Spare> sorters;
 
-    ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits, SortShare.Budget budget) {
-        this(store, scheduler, limits, budget, new ObjectPool<>());
+    ExternalSort(KeptPieces store, Scheduler scheduler, RunLimits limits, Heap heap) {
+        this(store, scheduler, limits, heap, new ObjectPool<>());
     }
 
     private ExternalSort(
-            KeptPieces store,
-            Scheduler scheduler,
-            RunLimits limits,
-            SortShare.Budget budget,
-            ObjectPool<Layout, Spare> sorters) {
+            KeptPieces store, Scheduler scheduler, RunLimits limits, Heap heap, ObjectPool<Layout, Spare> sorters) {
         this.sorters = sorters;
-        this.budget = budget;
+        this.heap = heap;
         this.store = store;
         this.scheduler = scheduler;
         this.limits = limits;
     }
 
     ExternalSort storing(@Nullable EntryShape shape) {
-        return new ExternalSort(store, scheduler, limits.with(shape), budget, sorters);
+        return new ExternalSort(store, scheduler, limits.with(shape), heap, sorters);
     }
 
     List<Shard> sort(Layout layout, List<FileKeys> files, RunUse use, Supplier<String> newLocation) {
@@ -82,10 +80,10 @@ final class ExternalSort {
     private Sorted sortInParts(
             Layout layout, List<FileKeys> files, int firstOrdinal, int rows, RunUse use, Supplier<String> newLocation) {
         try (ShardWriter shards = new ShardWriter(store, scheduler, newLocation, layout, limits, use);
-                SortShare share = new SortShare(budget)) {
+                Heap.Claim share = heap.claim(HeapAccount.SORTS)) {
             int count = rows - firstOrdinal;
             Spare spare = sorters.takeFitting(layout, Spare::mostRows, count)
-                    .filter(used -> share.raiseTo(used.sorter().heldBytes())
+                    .filter(used -> share.raiseTowards(used.sorter().heldBytes())
                             >= used.sorter().heldBytes())
                     .orElseGet(() -> new Spare(EntrySorter.of(layout, new Strides(scheduler::giveWay)), 0));
             EntrySorter sorter = spare.sorter();

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Heap;
 import io.tidemark.format.key.KeyBatch;
 
 /** Takes the keys of consecutive rows and writes a sorted shard whenever its buffer is full, so shards may overlap. */
@@ -7,7 +8,7 @@ final class PieceWriter {
     private final ShardWriter shards;
     private final EntrySorter sorter;
     private final BlockEncoder encoder;
-    private final SortShare share;
+    private final Heap.Claim share;
     private final long mostBytes;
     private final int totalRows;
     private long sortBytes;
@@ -16,7 +17,7 @@ final class PieceWriter {
     private long bufferedBytes;
     private int spills;
 
-    PieceWriter(ShardWriter shards, EntrySorter sorter, SortShare share, long mostBytes, int totalRows) {
+    PieceWriter(ShardWriter shards, EntrySorter sorter, Heap.Claim share, long mostBytes, int totalRows) {
         this.encoder = shards.encoder();
         this.shards = shards;
         this.sorter = sorter;
@@ -61,7 +62,7 @@ final class PieceWriter {
     }
 
     private void askFor(long bytes) {
-        sortBytes = Math.min(mostBytes, share.raiseTo(Math.min(mostBytes, Math.max(1, bytes))));
+        sortBytes = Math.min(mostBytes, share.raiseTowards(Math.min(mostBytes, Math.max(1, bytes))));
     }
 
     /** To one of four sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */

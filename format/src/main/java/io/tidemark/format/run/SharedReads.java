@@ -1,6 +1,8 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Buffers;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -27,15 +29,15 @@ final class SharedReads extends ForwardingStore {
     @SuppressWarnings("ArrayRecordComponent")
     private record Kept(Slice slice, byte[] bytes) {}
 
-    private final SortShare memory;
+    private final Heap.Claim memory;
     private final Map<Version, Set<Slice>> wanted = new HashMap<>();
     private final Map<Version, List<Kept>> kept = new HashMap<>();
     private long claimedBytes;
     private boolean closed;
 
-    SharedReads(ObjectStore store, SortShare.Budget budget) {
+    SharedReads(ObjectStore store, Heap heap) {
         super(store);
-        this.memory = new SortShare(budget);
+        this.memory = heap.claim(HeapAccount.SORTS);
     }
 
     synchronized void wantLater(ParquetSource file, List<Slice> ranges) {
@@ -94,7 +96,7 @@ final class SharedReads extends ForwardingStore {
                                     .inBulk((span.length() + range.length()) / 2)
                                     .maxGapBytes()
                     && bytes <= MOST_KEPT_BYTES
-                    && memory.raiseTo(bytes) >= bytes) {
+                    && memory.raiseTowards(bytes) >= bytes) {
                 claimedBytes = bytes;
                 span = spanning(span, range);
                 ranges.remove(range);

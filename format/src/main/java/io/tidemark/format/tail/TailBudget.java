@@ -1,5 +1,7 @@
 package io.tidemark.format.tail;
 
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,13 +10,25 @@ import java.util.WeakHashMap;
 
 /** Adds up the tails of all tables. When they are too many keys, those that nobody reads make way, and then the largest. */
 public final class TailBudget {
-    public static final TailBudget OF_PROCESS = new TailBudget();
+    public static final TailBudget OF_PROCESS = new TailBudget(Heap.OF_PROCESS);
+    public static final int BYTES_PER_KEY = 9;
 
     /** A tail of fewer keys is not counted, so a table whose settling keeps up is never turned away. */
     static final int FREE_KEYS = 1 << 12;
 
     /** Weak, since nobody tells it of a table that is dropped or at rest. */
     private final Map<RollingTail, Long> keysOfTails = new WeakHashMap<>();
+
+    private final Heap.Claim claim;
+
+    /** For tails that no process counts. */
+    TailBudget() {
+        this(new Heap(Long.MAX_VALUE));
+    }
+
+    TailBudget(Heap heap) {
+        this.claim = heap.claim(HeapAccount.TAILS);
+    }
 
     /** Returns false if the tail may not have this many keys. */
     synchronized boolean grow(RollingTail tail, long keys, long mostOfAll) {
@@ -31,6 +45,8 @@ public final class TailBudget {
         } else {
             keysOfTails.put(tail, keys);
         }
+        // Every fresh read needs its table's tail, so other work must not keep that out.
+        claim.set(BYTES_PER_KEY * keysOfAll());
     }
 
     /** A tail that is growing keeps its claim, and sets it when it has grown. */
@@ -41,7 +57,7 @@ public final class TailBudget {
     }
 
     private boolean makeRoom(RollingTail tail, long keys, long mostOfOthers) {
-        long excess = keysOfTails.values().stream().mapToLong(Long::longValue).sum() - keysOf(tail) - mostOfOthers;
+        long excess = keysOfAll() - keysOf(tail) - mostOfOthers;
         if (excess <= 0) {
             return true;
         }
@@ -64,6 +80,10 @@ public final class TailBudget {
             }
         }
         return excess <= 0;
+    }
+
+    private long keysOfAll() {
+        return keysOfTails.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private long keysOf(RollingTail tail) {

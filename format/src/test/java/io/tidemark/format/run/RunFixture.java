@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
@@ -46,14 +47,14 @@ final class RunFixture implements AutoCloseable {
     }
 
     RunFixture(Layout layout, RunLimits limits, long keptPieceBytes) {
-        this(layout, limits, keptPieceBytes, SortShare.Budget.OF_PROCESS);
+        this(layout, limits, keptPieceBytes, Heap.OF_PROCESS);
     }
 
-    RunFixture(Layout layout, RunLimits limits, long keptPieceBytes, SortShare.Budget budget) {
+    RunFixture(Layout layout, RunLimits limits, long keptPieceBytes, Heap heap) {
         this.kept = new KeptPieces(counted, keptPieceBytes);
         this.layout = layout;
         this.limits = limits;
-        this.sort = new ExternalSort(kept, new SeededScheduler(scheduler, new Random(0)), limits, budget);
+        this.sort = new ExternalSort(kept, new SeededScheduler(scheduler, new Random(0)), limits, heap);
     }
 
     /** A piece's samples fall at random, and with them the ends of a merge's ranges. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
@@ -83,7 +85,8 @@ class TailSearchTest {
             String prefix = instant + "-";
             write(instant, 0, IntStream.range(0, keys).mapToObj(i -> prefix + i).toList());
         }
-        TailBudget budget = new TailBudget();
+        Heap heap = new Heap(1 << 30);
+        TailBudget budget = new TailBudget(heap);
         RollingTail large = new RollingTail(loader, scheduler, budget, 4L * keys);
         RollingTail small = new RollingTail(loader, scheduler, budget, 4L * keys);
         large.covering(0, 3, this::between);
@@ -92,6 +95,7 @@ class TailSearchTest {
 
         check(small.covering(0, 2, this::between), "2-7", WriteOrder.endOf(0), 2);
         assertThat(large.current().keys()).isZero();
+        assertThat(heap.heldOf(HeapAccount.ALL)).isEqualTo(2L * keys * TailBudget.BYTES_PER_KEY);
 
         // A tail that had been idle by now would make way instead.
         RollingTail.Commits whileSmallIsRead = (after, through) -> {

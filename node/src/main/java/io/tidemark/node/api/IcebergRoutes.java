@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.iceberg.rest.IcebergCatalog;
@@ -10,7 +11,6 @@ import io.tidemark.node.http.ErrorStyle;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Json;
 import io.tidemark.node.http.Lane;
-import io.tidemark.node.http.Pool;
 import io.tidemark.node.http.Route;
 import io.tidemark.node.metrics.CommitLatencies;
 import io.tidemark.node.metrics.IndexUse;
@@ -53,7 +53,7 @@ public record IcebergRoutes(
                 exchange.headers(),
                 body,
                 new HttpCaller(exchange),
-                bytes -> exchange.awaitMemory(Pool.PLANS, bytes),
+                bytes -> exchange.awaitMemory(HeapAccount.PLANS, bytes),
                 new CatalogVisitor(exchange.visit(), files.of(exchange.visit().caller()), use));
         if (reply.status() == 200) {
             catalog.committedTo(exchange.method(), path)

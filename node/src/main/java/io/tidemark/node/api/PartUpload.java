@@ -2,6 +2,7 @@ package io.tidemark.node.api;
 
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Lookahead;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.columns.InputProperties;
@@ -16,7 +17,6 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
-import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -46,7 +46,7 @@ final class PartUpload implements Allowance {
 
     PartUpload(Exchange exchange) {
         this.exchange = exchange;
-        this.poolBytes = exchange.sizeOf(Pool.PARTS);
+        this.poolBytes = exchange.sizeOf(HeapAccount.PARTS);
     }
 
     /** Returns the token. */
@@ -108,6 +108,6 @@ final class PartUpload implements Allowance {
                             + " MiB, a quarter of this server's heap. Write it with smaller pages or rows, or give the servers more memory.");
         }
         // Rounding down leaves the first step free, so small parts never wait.
-        exchange.reserveMemory(Pool.PARTS, takenBytes / STEP_BYTES * STEP_BYTES);
+        exchange.reserveMemory(HeapAccount.PARTS, takenBytes / STEP_BYTES * STEP_BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
@@ -8,7 +9,6 @@ import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowOutput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
-import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -38,12 +38,12 @@ final class ReadMemory {
                         .filter(values -> values.size() <= FEW_VALUES)
                         .isPresent();
         if (!few) {
-            exchange.reserveMemory(Pool.SEARCHES, SEARCH_BYTES);
+            exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES);
         }
     }
 
     static void reserveCount(Exchange exchange) {
-        exchange.reserveMemory(Pool.SEARCHES, COUNT_BYTES);
+        exchange.reserveMemory(HeapAccount.SEARCHES, COUNT_BYTES);
     }
 
     /** A lookup reads further ahead as its answer grows. */
@@ -51,14 +51,14 @@ final class ReadMemory {
         if (rows > SMALL_ANSWER_ROWS
                 || exchange.bytesStreamed() + heldBytes > SMALL_ANSWER_BYTES
                 || pageBytes > SMALL_ANSWER_PAGE_BYTES) {
-            exchange.reserveMemory(Pool.LARGE_READS, Math.max(LARGE_ANSWER_BYTES, pageBytes));
-            exchange.releaseMemory(Pool.SEARCHES);
+            exchange.reserveMemory(HeapAccount.LARGE_READS, Math.max(LARGE_ANSWER_BYTES, pageBytes));
+            exchange.releaseMemory(HeapAccount.SEARCHES);
         }
     }
 
     /** Of a scan's row groups. Their arrays may be twice as large. */
     static long groupBytes(Exchange exchange) {
-        return Math.min(ParquetWriter.GROUP_BYTES, exchange.sizeOf(Pool.LARGE_READS) / 2);
+        return Math.min(ParquetWriter.GROUP_BYTES, exchange.sizeOf(HeapAccount.LARGE_READS) / 2);
     }
 
     /** What an output takes depends on the values, so it can outgrow any estimate. */
@@ -74,7 +74,7 @@ final class ReadMemory {
         long reading =
                 Math.min(MOST_SCAN_BYTES, SCAN_BYTES_PER_FILE_BYTE * stored.bytes() / Math.max(1, stored.files()));
         long writing = format == MediaType.PARQUET ? parquetBytes(table, options) : 0;
-        exchange.reserveMemory(Pool.LARGE_READS, reading + writing);
+        exchange.reserveMemory(HeapAccount.LARGE_READS, reading + writing);
     }
 
     private static long parquetBytes(TableState table, ReadOptions options) {
@@ -91,7 +91,7 @@ final class ReadMemory {
 
     static void reserveVerify(Exchange exchange, TableState table) {
         exchange.reserveMemory(
-                Pool.LARGE_READS,
+                HeapAccount.LARGE_READS,
                 Math.min(MOST_SCAN_BYTES, table.files().stored().bytes()));
     }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,6 +25,8 @@ final class Admission {
     /** Below this a request's place in its lane is limit enough, so uploads never hold up a commit or a lookup. */
     private static final long FREE_BYTES = 64 << 10;
 
+    private static final int ACCOUNTS = HeapAccount.values().length;
+
     private static final Duration CUT_AFTER = Duration.ofSeconds(1);
 
     private static final Duration BETWEEN_LOOKS_FOR_STALLS = Duration.ofMillis(20);
@@ -30,11 +34,13 @@ final class Admission {
     private record Occupancy(Places places, Set<Ticket> holders) {}
 
     private final Map<Lane, Occupancy> lanes = new EnumMap<>(Lane.class);
-    private final MemoryBudget memory;
+    private final Heap heap;
+    private final RequestClaims memory;
     private volatile long noneStalledNanos = System.nanoTime();
 
-    Admission(long heapBytes) {
-        memory = new MemoryBudget(heapBytes);
+    Admission(Heap heap) {
+        this.heap = heap;
+        memory = new RequestClaims(heap);
         for (Lane lane : Lane.values()) {
             lanes.put(lane, new Occupancy(new Places(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }
@@ -64,7 +70,7 @@ final class Admission {
             throw overloaded(lane.maxConcurrent() + " requests of this kind are in progress");
         }
         Occupancy occupancy = Objects.requireNonNull(lanes.get(lane));
-        Ticket ticket = new Ticket(lane, lane.poolOfBody(path), occupancy, cut);
+        Ticket ticket = new Ticket(lane, lane.accountOfBody(path), occupancy, cut);
         occupancy.holders().add(ticket);
         return ticket;
     }
@@ -100,16 +106,17 @@ final class Admission {
         final ClientPace pace = new ClientPace();
 
         private final Lane lane;
-        private final Pool bodies;
+        private final HeapAccount bodies;
         private final Occupancy occupancy;
         private final Runnable cut;
 
-        /** By pool, including what has since been moved to the slow clients'. */
-        private final long[] granted = new long[Pool.values().length];
+        /** By account, including what has since been moved to the slow clients'. */
+        private final long[] granted = new long[ACCOUNTS];
 
         private long hugeReadOfBody;
+        private boolean hasClaimed;
 
-        private Ticket(Lane lane, Pool bodies, Occupancy occupancy, Runnable cut) {
+        private Ticket(Lane lane, HeapAccount bodies, Occupancy occupancy, Runnable cut) {
             this.bodies = bodies;
             this.lane = lane;
             this.occupancy = occupancy;
@@ -128,28 +135,28 @@ final class Admission {
         /** Makes room for what the whole body turns into. */
         void allowParsing(byte[] body) {
             long bytes = lane.takesJson() ? JsonSize.inHeap(body) : 0;
-            Pool beyond = bodies == Pool.BODIES ? Pool.HUGE_BODIES : Pool.HUGE_READS;
+            HeapAccount beyond = bodies == HeapAccount.BODIES ? HeapAccount.HUGE_BODIES : HeapAccount.HUGE_READS;
             refuseOver(
                     bodies, beyond, bytes, "The request's body has too many values", "Split it into several requests");
             reserve(bodies, bytes, PATIENCE);
             reserve(beyond, bytes - sizeOf(bodies), PATIENCE);
-            hugeReadOfBody = granted[Pool.HUGE_READS.ordinal()];
+            hugeReadOfBody = granted[HeapAccount.HUGE_READS.ordinal()];
         }
 
         /** Makes room for what an answer takes as Parquet. */
         void allowAnswer(long bytes, Duration patience) {
             long withBody = bytes + hugeReadOfBody;
             refuseOver(
-                    Pool.LARGE_READS,
-                    Pool.HUGE_READS,
+                    HeapAccount.LARGE_READS,
+                    HeapAccount.HUGE_READS,
                     withBody,
                     "The answer is too large for Parquet",
                     "Ask for fewer columns or rows, use another format");
-            reserve(Pool.HUGE_READS, withBody - granted[Pool.LARGE_READS.ordinal()], patience);
+            reserve(HeapAccount.HUGE_READS, withBody - granted[HeapAccount.LARGE_READS.ordinal()], patience);
         }
 
-        private void refuseOver(Pool pool, Pool beyond, long bytes, String problem, String remedy) {
-            long most = sizeOf(pool) + sizeOf(beyond);
+        private void refuseOver(HeapAccount account, HeapAccount beyond, long bytes, String problem, String remedy) {
+            long most = sizeOf(account) + sizeOf(beyond);
             if (bytes > most) {
                 throw ErrorCode.TOO_LARGE.error(problem + ": it would take " + (bytes >> 20)
                         + " MiB of memory, and this server has " + (most >> 20) + " for it. " + remedy
@@ -157,38 +164,38 @@ final class Admission {
             }
         }
 
-        long sizeOf(Pool pool) {
-            return memory.sizeOf(pool);
+        long sizeOf(HeapAccount account) {
+            return heap.sizeOf(account);
         }
 
         /** Raises its claim to an estimate. One on more than there is gets all of it. */
-        void reserve(Pool pool, long bytes, Duration patience) {
-            long more = Math.min(bytes, sizeOf(pool)) - granted[pool.ordinal()];
+        void reserve(HeapAccount account, long bytes, Duration patience) {
+            long more = Math.min(bytes, sizeOf(account)) - granted[account.ordinal()];
             try {
                 if (bytes > FREE_BYTES && more > 0) {
-                    if (!memory.take(this, pool, more, patience)) {
+                    if (!memory.take(this, account, more, patience)) {
                         throw overloaded("other large requests hold its memory");
                     }
-                    granted[pool.ordinal()] += more;
+                    granted[account.ordinal()] += more;
+                    hasClaimed = true;
                 }
             } catch (InterruptedException e) {
                 throw stopping(e);
             }
         }
 
-        void release(Pool pool) {
-            if (granted[pool.ordinal()] > 0) {
-                granted[pool.ordinal()] = 0;
-                memory.release(this, pool);
+        void release(HeapAccount account) {
+            if (granted[account.ordinal()] > 0) {
+                granted[account.ordinal()] = 0;
+                memory.release(this, account);
             }
         }
 
         @Override
         public void close() {
-            for (Pool pool : Pool.values()) {
-                release(pool);
+            if (hasClaimed) {
+                memory.releaseAll(this);
             }
-            memory.release(this, Pool.SLOW_CLIENTS);
             occupancy.holders().remove(this);
             occupancy.places().giveBack();
         }

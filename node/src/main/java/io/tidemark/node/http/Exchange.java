@@ -1,6 +1,7 @@
 package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.node.access.Access;
 import java.io.IOException;
 import java.io.InputStream;
@@ -169,8 +170,8 @@ public final class Exchange {
     }
 
     /** Claims heap until the request ends. Throws {@code unavailable} if there is none. */
-    public void reserveMemory(Pool pool, long bytes) {
-        ticket.reserve(pool, bytes, patience());
+    public void reserveMemory(HeapAccount account, long bytes) {
+        ticket.reserve(account, bytes, patience());
     }
 
     /** As {@link #reserveMemory}, for a need that is no estimate. Throws {@code too_large} if it can never be met. */
@@ -183,16 +184,16 @@ public final class Exchange {
     }
 
     /** As {@link #reserveMemory}, but it waits long, for clients that do not repeat a request. */
-    public void awaitMemory(Pool pool, long bytes) {
-        ticket.reserve(pool, bytes, PATIENCE_ONCE_BEGUN);
+    public void awaitMemory(HeapAccount account, long bytes) {
+        ticket.reserve(account, bytes, PATIENCE_ONCE_BEGUN);
     }
 
-    public long sizeOf(Pool pool) {
-        return ticket.sizeOf(pool);
+    public long sizeOf(HeapAccount account) {
+        return ticket.sizeOf(account);
     }
 
-    public void releaseMemory(Pool pool) {
-        ticket.release(pool);
+    public void releaseMemory(HeapAccount account) {
+        ticket.release(account);
     }
 
     /** Closes the connection if the request has long been waiting for its client. Any thread may call it. */

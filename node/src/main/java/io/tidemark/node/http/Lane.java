@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import io.tidemark.core.HeapAccount;
 import java.util.regex.Pattern;
 
 /** A kind of request, with limits of its own, so that a flood of one kind cannot crowd out the others. */
@@ -42,12 +43,12 @@ public enum Lane {
         return maxBodyBytes;
     }
 
-    Pool poolOfBody(String path) {
+    HeapAccount accountOfBody(String path) {
         return this == LOOKUP
                         || this == SCAN
                         || (this == CATALOG && PLANNING.matcher(path).matches())
-                ? Pool.READ_BODIES
-                : Pool.BODIES;
+                ? HeapAccount.READ_BODIES
+                : HeapAccount.BODIES;
     }
 
     boolean takesJson() {

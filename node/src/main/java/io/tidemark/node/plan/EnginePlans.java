@@ -3,6 +3,7 @@ package io.tidemark.node.plan;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
@@ -17,7 +18,6 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
-import io.tidemark.node.http.Pool;
 import io.tidemark.node.metrics.IndexUse;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.FileQuery;
@@ -117,7 +117,7 @@ public record EnginePlans(
         Long mostRows = request.integer("max_rows", 0)
                 .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))
                 .orElse(null);
-        exchange.reserveMemory(Pool.SEARCHES, SEARCH_BYTES);
+        exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES);
         Plan plan = new Planner(server.reader(table), table, found.at(), mostRows).plan(filter);
         long rows = plan.countedRows().orElse(Long.MAX_VALUE);
         boolean few = rows <= Objects.requireNonNullElse(mostRows, RowFiles.MOST_ROWS);

@@ -3,6 +3,7 @@ package io.tidemark.node.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -14,7 +15,6 @@ import io.tidemark.format.text.MediaType;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Json;
-import io.tidemark.node.http.Pool;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
@@ -74,7 +74,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
                 Stream.concat(columns.stream().map(column -> column.asOptional(column.type())), ADDRESS.stream())
                         .toList(),
                 file);
-        long mostBytes = Math.min(MOST_ROW_BYTES, exchange.sizeOf(Pool.PLANS) / HEAP_PER_ROW_BYTE);
+        long mostBytes = Math.min(MOST_ROW_BYTES, exchange.sizeOf(HeapAccount.PLANS) / HEAP_PER_ROW_BYTE);
         AtomicLong bytes = new AtomicLong();
         try {
             plan.forEachRow(columns, (values, address) -> {
@@ -83,7 +83,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
                     throw new TooLarge();
                 }
                 if (bytes.get() / CLAIM_STEP_BYTES > before / CLAIM_STEP_BYTES) {
-                    exchange.reserveMemory(Pool.PLANS, HEAP_PER_ROW_BYTE * bytes.get());
+                    exchange.reserveMemory(HeapAccount.PLANS, HEAP_PER_ROW_BYTE * bytes.get());
                 }
                 Object[] row = Arrays.copyOf(values, values.length + ADDRESS.size());
                 row[values.length] = paths.of(Address.fileId(address));
@@ -108,7 +108,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
         SortedMap<Long, RoaringBitmap> positions =
                 withPositions ? plan.positions().orElse(null) : null;
         Set<Long> ids = positions == null ? plan.candidates() : positions.keySet();
-        exchange.reserveMemory(Pool.PLANS, (long) HEAP_PER_FILE * ids.size());
+        exchange.reserveMemory(HeapAccount.PLANS, (long) HEAP_PER_FILE * ids.size());
         List<DataFile> files =
                 ids.stream().map(id -> Objects.requireNonNull(table.file(id))).toList();
         Set<String> locations =

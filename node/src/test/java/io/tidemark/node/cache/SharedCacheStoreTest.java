@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.cluster.rpc.ServerDirectory;
@@ -65,7 +66,7 @@ class SharedCacheStoreTest {
         List<HttpServer> servers = Stream.generate(() -> new HttpServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         Security.NONE,
-                        1 << 24,
+                        new Heap(1 << 24),
                         ErrorStyle.API,
                         new SimpleMeterRegistry()))
                 .limit(2)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.node.api.BoundedReads;
@@ -63,7 +65,7 @@ class HttpServerTest {
     private final HttpServer server = new HttpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             Security.NONE,
-            8 * MEMORY_BUDGET,
+            new Heap(8 * MEMORY_BUDGET),
             (error, method, path, headers) -> {
                 errorsMade.incrementAndGet();
                 return ErrorStyle.API.reply(error, method, path, headers);
@@ -99,7 +101,7 @@ class HttpServerTest {
                 }),
                 Route.json("POST", "/scan", Lane.SCAN, _ -> hold()),
                 Route.json("POST", "/large", Lane.LOOKUP, exchange -> {
-                    exchange.reserveMemory(Pool.LARGE_READS, 10L * MEMORY_BUDGET);
+                    exchange.reserveMemory(HeapAccount.LARGE_READS, 10L * MEMORY_BUDGET);
                     return hold();
                 }),
                 Route.json("POST", "/answer/{mib}", Lane.SCAN, exchange -> {
@@ -111,7 +113,7 @@ class HttpServerTest {
                 Route.json("POST", "/iceberg/tables/plan", Lane.CATALOG, exchange -> exchange.bodyBytes().length),
                 Route.json("POST", "/upload", Lane.COMMIT, _ -> hold()),
                 Route.of("GET", "/stream", Lane.SCAN, exchange -> {
-                    exchange.reserveMemory(Pool.LARGE_READS, MEMORY_BUDGET / 4);
+                    exchange.reserveMemory(HeapAccount.LARGE_READS, MEMORY_BUDGET / 4);
                     entered.release();
                     OutputStream reply = exchange.stream("text/csv");
                     for (int i = 0; i < STREAM_MIB; i++) {

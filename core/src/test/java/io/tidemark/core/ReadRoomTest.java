@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-class ReadBudgetTest {
+class ReadRoomTest {
     private static final long MIB = 1 << 20;
 
-    private final ReadBudget budget = new ReadBudget(1024 * MIB);
+    private final Heap heap = new Heap(1024 * MIB);
 
     @Test
     void eagerReadsLeaveRoomForFrugalAndSmallOnes() {
-        try (ReadRoom first = budget.eager();
-                ReadRoom second = budget.eager();
-                ReadRoom frugal = budget.frugal()) {
+        try (ReadRoom first = ReadRoom.eagerIn(heap);
+                ReadRoom second = ReadRoom.eagerIn(heap);
+                ReadRoom frugal = ReadRoom.frugalIn(heap)) {
             first.take(256 * MIB);
 
             assertThatThrownBy(() -> second.take(5 * MIB)).isInstanceOf(NoRoomException.class);
@@ -22,12 +22,12 @@ class ReadBudgetTest {
             frugal.take(100 * MIB);
             assertThatThrownBy(() -> frugal.take(100 * MIB)).isInstanceOf(NoRoomException.class);
         }
-        assertThat(budget.drawnBytes()).isZero();
+        assertThat(heap.heldOf(HeapAccount.PAGES)).isZero();
     }
 
     @Test
     void closingGivesBackThePartsOnceAndEndsThem() {
-        ReadRoom answer = budget.eager();
+        ReadRoom answer = ReadRoom.eagerIn(heap);
         ReadRoom batch = answer.part(10 * MIB);
         ReadRoom pages = batch.part();
         pages.take(50 * MIB);
@@ -37,7 +37,7 @@ class ReadBudgetTest {
         answer.close();
         pages.close();
 
-        assertThat(budget.drawnBytes()).isZero();
+        assertThat(heap.heldOf(HeapAccount.PAGES)).isZero();
         assertThatThrownBy(() -> batch.part().take(MIB)).hasMessageContaining("ended");
     }
 }

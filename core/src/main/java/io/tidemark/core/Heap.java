@@ -1,0 +1,175 @@
+package io.tidemark.core;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one count of what a process's work holds of each {@link HeapAccount}. Caches shrink as that grows. It never waits: what
+ * to do about a refusal is up to a {@link HeapGate}, a {@link ReadRoom} or a request. Small work claims nothing, and so shares no lock.
+ */
+public final class Heap {
+    public static final Heap OF_PROCESS = new Heap(Runtime.getRuntime().maxMemory());
+
+    /** Caches are resized only when the free heap has changed by one such part. */
+    private static final int STEPS = 32;
+
+    private static final long A_LITTLE_BYTES = 32 << 20;
+
+    private final long bytes;
+    private final long[] held = new long[HeapAccount.values().length];
+
+    /** With their budgets. It is its own lock, so that claims go on while a cache evicts. */
+    private final Map<Cache<?, ?>, Long> caches = new WeakHashMap<>();
+
+    private volatile int freeStepsOfCaches = STEPS;
+
+    public Heap(long bytes) {
+        this.bytes = bytes;
+    }
+
+    public long sizeOf(HeapAccount account) {
+        return (long) (bytes * account.sixteenths / 16);
+    }
+
+    public synchronized long heldOf(HeapAccount account) {
+        return held[account.ordinal()];
+    }
+
+    /** It holds nothing at first. */
+    public Claim claim(HeapAccount account) {
+        return new Claim(account);
+    }
+
+    void addCache(Cache<?, ?> cache, long budget) {
+        synchronized (caches) {
+            caches.put(cache, budget);
+            resize(cache, budget, STEPS, freeStepsOfCaches);
+        }
+    }
+
+    /** Returns false if they were empty already. */
+    boolean emptyCaches() {
+        List<Cache<?, ?>> filled;
+        synchronized (caches) {
+            filled = caches.keySet().stream()
+                    .filter(cache -> cache.estimatedSize() > 0)
+                    .toList();
+        }
+        filled.forEach(Cache::invalidateAll);
+        return !filled.isEmpty();
+    }
+
+    private void fitCaches() {
+        if (freeSteps() != freeStepsOfCaches) {
+            synchronized (caches) {
+                for (int now = freeSteps(); now != freeStepsOfCaches; now = freeSteps()) {
+                    for (Map.Entry<Cache<?, ?>, Long> cache : caches.entrySet()) {
+                        resize(cache.getKey(), cache.getValue(), freeStepsOfCaches, now);
+                    }
+                    freeStepsOfCaches = now;
+                }
+            }
+        }
+    }
+
+    /** Pages count a second time for the replies that are made of them, though that alone never empties a cache. */
+    private synchronized int freeSteps() {
+        long free = Math.max(0, freeOf(HeapAccount.ALL));
+        return (int) Math.round((double) STEPS * Math.max(free / 2, free - heldOf(HeapAccount.PAGES)) / bytes);
+    }
+
+    private void resize(Cache<?, ?> cache, long budget, int freeStepsBefore, int freeSteps) {
+        long allowed = allowed(budget, freeSteps);
+        if (allowed != allowed(budget, freeStepsBefore)) {
+            cache.policy().eviction().orElseThrow().setMaximum(allowed);
+        }
+    }
+
+    /** Half of what is free, since the collector needs room too, unless the cache was given more than half the heap. */
+    private long allowed(long budget, int freeSteps) {
+        return Math.min(budget, (long) ((double) Math.max(budget, bytes / 2) * freeSteps / STEPS));
+    }
+
+    private long freeOf(@Nullable HeapAccount account) {
+        return account == null
+                ? Long.MAX_VALUE
+                : Math.min(sizeOf(account) - held[account.ordinal()], freeOf(account.parent));
+    }
+
+    /** What one piece of work holds of one account. Not safe to share. */
+    public final class Claim implements AutoCloseable {
+        private final HeapAccount account;
+        private long claimed;
+
+        private Claim(HeapAccount account) {
+            this.account = account;
+        }
+
+        public long bytes() {
+            return claimed;
+        }
+
+        /** All or nothing. That much must stay free in its account and in those above. */
+        public boolean raiseTo(long wanted, long leaving) {
+            return wanted <= claimed
+                    || change(() -> wanted - claimed + leaving <= freeOf(account) ? wanted : claimed) == wanted;
+        }
+
+        /** For work that can do with less, but must be done: it gets a little even of a full account. Returns what it has now. */
+        public long raiseTowards(long wanted) {
+            long least = Math.min(A_LITTLE_BYTES, bytes / 32);
+            return wanted <= claimed
+                    ? claimed
+                    : change(() -> Math.min(wanted, Math.max(least, claimed + Math.max(0, freeOf(account)))));
+        }
+
+        /** For what is in memory already, and so cannot be refused, and for giving back. */
+        public void set(long bytesNow) {
+            if (bytesNow != claimed) {
+                change(() -> bytesNow);
+            }
+        }
+
+        /** Leaves the other with nothing. */
+        public Claim takeOver(Claim other) {
+            synchronized (Heap.this) {
+                add(other.claimed);
+                other.add(-other.claimed);
+            }
+            return this;
+        }
+
+        /** As {@link #raiseTo}, but the only holder of an account may have more than its size. */
+        boolean takeTurn(long wanted) {
+            return change(() -> wanted <= freeOf(hasRivals() ? account : account.parent) ? wanted : 0) == wanted;
+        }
+
+        boolean hasRivals() {
+            return heldOf(account) > claimed;
+        }
+
+        @Override
+        public void close() {
+            set(0);
+        }
+
+        private long change(LongSupplier decision) {
+            synchronized (Heap.this) {
+                add(decision.getAsLong() - claimed);
+            }
+            fitCaches();
+            return claimed;
+        }
+
+        private void add(long more) {
+            claimed += more;
+            for (HeapAccount above = account; above != null; above = above.parent) {
+                held[above.ordinal()] += more;
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.core;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tree of accounts into which the {@link Heap} is divided. What is held of one is also held of all above it. Children may
+ * add up to more than their parent, so that each can be large while the others are idle.
+ *
+ * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #CHECKED_FOOTERS},
+ * {@link #BULK}, {@link #DECODED_FOOTERS}.
+ */
+public enum HeapAccount {
+    ALL(null, 16),
+
+    /** The bodies of commits, and of other requests that change something. */
+    BODIES(ALL, 1),
+    /** What such a body, once parsed, takes beyond the whole of that. */
+    HUGE_BODIES(ALL, 4),
+    /** Uploads, for what they decode to. */
+    PARTS(ALL, 4),
+    /** The footers of commits' parts, which must not wait behind an import whose store hangs. */
+    OWN_FOOTERS(ALL, 0.5),
+    /** Footers that are kept while their files' pages are read. */
+    CHECKED_FOOTERS(ALL, 2),
+    /** Large pieces of work whose need is known, such as the copy of a file. */
+    BULK(ALL, 2),
+    /** Footers whose work waits for nothing but their bytes. */
+    DECODED_FOOTERS(ALL, 1),
+
+    /** All that may be held for long. The rest is kept for commits and turns. */
+    LASTING(ALL, 14),
+    SORTS(LASTING, 8),
+    /** The unsettled keys of all tables. */
+    TAILS(LASTING, 6),
+
+    /** It leaves room for the largest commit. */
+    READS(LASTING, 11),
+    /** The bodies of lookups and plans, which are held until the answer ends. */
+    READ_BODIES(READS, 1),
+    /** Lookups that may read much of an index, until they end or prove large. */
+    SEARCHES(READS, 2),
+    /** Scans, and lookups with large answers. */
+    LARGE_READS(READS, 2),
+    /** What a read's body or answer is known to take beyond its estimate. */
+    HUGE_READS(READS, 4),
+    /** Plans of many files or rows. */
+    PLANS(READS, 2),
+    /** The pages and rows that scans and lookups have decoded. */
+    PAGES(READS, 7),
+    /** Takes over what a request holds of another account, when that is wanted and the request is waiting for its client. */
+    SLOW_CLIENTS(READS, 2);
+
+    final @Nullable HeapAccount parent;
+    final double sixteenths;
+
+    HeapAccount(@Nullable HeapAccount parent, double sixteenths) {
+        this.parent = parent;
+        this.sixteenths = sixteenths;
+    }
+}

@@ -1,0 +1,60 @@
+# One tree of accounts for the heap
+
+## The problem
+
+Each way to run a node out of memory had been closed with a counter of its own. In sixteenths of the heap, requests' pools had 18,
+sorts 8, decoded pages 7, tails 6, turns for footers and copies 5.5, and the cache 5.3. That is three heaps, and no counter knew of
+another. The cache gave way only to a single reader of over 48 MiB, and then all at once.
+
+## The design
+
+`HeapAccount` is the tree, and `Heap` the one count. Each share kept its size, so work that fitted alone still does. A claim also
+counts against the accounts above it: 11 sixteenths for all reads, 14 for reads, sorts and tails, and 16 for everything.
+So reads leave room for the largest commit, and all lasting work leaves an eighth.
+
+`Heap` never waits. There are four answers to a refusal, since work differs in what it can do:
+
+| Work | Answer | Why no wait goes in a circle |
+| --- | --- | --- |
+| A request (`RequestClaims`) | Moves or cuts off stalled clients, then 503 | Its wait is bounded. |
+| A read's pages (`ReadRoom`) | Gives all back, and goes on frugally | It holds no pages while it waits. |
+| A turn (`HeapGate`) | Waits | Turns are taken in a fixed order. The wait for any other account ends after 30 s. |
+| A sort | Spills more often | It does not wait. |
+
+## Options
+
+These were weighed by their sums. Only the chosen ones were built.
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| The sum | Cut each share until they add up to one heap | Each would be a third as large, so an idle server would refuse what it takes today. |
+| | Children that overlap, under parents that bound them | Chosen |
+| Tails | Count them among the reads | Full tails would leave two sixteenths for a page that may have five. |
+| | Refuse them when a parent is full | A build's sorts could then stop every fresh lookup. |
+| | Count them, and let `TailBudget` alone refuse | Chosen |
+| A turn in a full heap | Always grant one to an empty account | No deadlock, but the sum can pass the heap by a third. |
+| | Wait a while, then `unavailable` | Chosen. The holder may be the very request that wants the turn. |
+| The cache | Evict when a claim fails | Too late: claims and cache would then fill the heap, and the collector would have no room. |
+| | Half of what is unclaimed | Chosen. A server's cache is whole until a third of the heap is claimed, and a worker's until three quarters are. |
+
+Half of the rest did too little for forty scans of a 12 MiB value on 320 MiB: their 120 MiB of pages would leave the cache 100 of its
+107 MiB. The rows and text made of those pages are in no account, so pages count twice against the cache, which leaves it 50.
+The script for that race, `files/53`, never won it, before the change either, even with 224 MiB.
+`HeapTest.aFullCacheGivesWayToScansOfHugeValuesAndGrowsBack` replaces it, and checks the sizes instead.
+
+## Cost
+
+One lock guards the count, and small work never takes it. A read's claim is rounded down to 256 KiB, so a point lookup has none,
+and a scan takes the lock once for that much. It used to update a shared counter at each step. Every request also used to take the
+pools' lock as it ended, whether it had claimed anything or not, and no longer does.
+
+Six classes went (`Pool`, `ReadBudget`, `HeapShare`, `HeapCaches`, `FooterTurns` and `SortShare`) and two came. The hope of fewer lines
+was wrong: the counters were a few lines each, and the tree and the shrinking cache add about 140. `ReadBudgetTest` is now `ReadRoomTest`.
+
+## What the sum leaves out
+
+- Three things are counted but never refused, so they can take the sum past the heap until other work ends: a tail's growth, the
+  row that a slow client is being sent, and the least that a sort gets. That is 32 MiB, or a thirty-second of a heap under 1 GiB.
+- Tables' lists of files are bounded by `FileRoom`, against the smallest server's heap, and are in no account.
+- Neither are a worker's kept pieces, the values of `JobCache`, or the pages that builds and compactions read. Those readers have
+  no end at which to give a claim back, so `HeapRoom` still asks the JVM.

@@ -1,0 +1,106 @@
+package io.tidemark.node.http;
+
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** What each request holds of each {@link HeapAccount}. Stalled requests make way for those that could get on. */
+final class RequestClaims {
+    private static final Duration MOVE_AFTER = Duration.ofMillis(200);
+    private static final Duration BETWEEN_REFUSALS = Duration.ofMillis(200);
+    private static final long LOOK_AGAIN_MILLIS = 50;
+
+    private final Heap heap;
+    private final Map<HeapAccount, Map<Admission.Ticket, Heap.Claim>> claims = new EnumMap<>(HeapAccount.class);
+
+    private long lastRefusalNanos = System.nanoTime();
+
+    RequestClaims(Heap heap) {
+        this.heap = heap;
+    }
+
+    /** Returns false if there is no room in time. */
+    synchronized boolean take(Admission.Ticket ticket, HeapAccount account, long bytes, Duration patience)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Heap.Claim claim = heap.claim(account);
+        while (!claim.raiseTo(bytes, 0)) {
+            if (!makeWay(account, bytes)) {
+                if (System.nanoTime() - startNanos >= patience.toNanos() && mayRefuse(ticket, account)) {
+                    return false;
+                }
+                wait(LOOK_AGAIN_MILLIS);
+            }
+        }
+        claimsOn(account).merge(ticket, claim, Heap.Claim::takeOver);
+        return true;
+    }
+
+    synchronized void release(Admission.Ticket ticket, HeapAccount account) {
+        if (claimsOn(account).remove(ticket) instanceof Heap.Claim claim) {
+            claim.close();
+            notifyAll();
+        }
+    }
+
+    synchronized void releaseAll(Admission.Ticket ticket) {
+        claims.keySet().forEach(account -> release(ticket, account));
+    }
+
+    /** Requests that grow together run out together. They are refused one by one, since what one gives back may do for the rest. */
+    private boolean mayRefuse(Admission.Ticket ticket, HeapAccount account) {
+        if (!claimsOn(account).containsKey(ticket)) {
+            return true;
+        }
+        boolean due = System.nanoTime() - lastRefusalNanos >= BETWEEN_REFUSALS.toNanos();
+        if (due) {
+            lastRefusalNanos = System.nanoTime();
+        }
+        return due;
+    }
+
+    /** Returns whether there is more room at once. If an account further up is what is full, no move would free anything. */
+    private boolean makeWay(HeapAccount account, long bytes) {
+        if (free(account) < bytes) {
+            return moveOneStalled(account);
+        }
+        Admission.cutSlowest(claims.values().stream()
+                .flatMap(ofOne -> ofOne.keySet().stream())
+                .toList());
+        return false;
+    }
+
+    /** If the slow clients' account is full too, a request is cut off, and its memory comes back when it has ended. */
+    private boolean moveOneStalled(HeapAccount account) {
+        Admission.Ticket stalled =
+                Admission.slowest(claimsOn(account).keySet(), MOVE_AFTER).orElse(null);
+        if (stalled == null) {
+            return false;
+        }
+        long bytes = Objects.requireNonNull(claimsOn(account).get(stalled)).bytes();
+        if (free(HeapAccount.SLOW_CLIENTS) < bytes) {
+            if (bytes > heap.sizeOf(HeapAccount.SLOW_CLIENTS)
+                    || !Admission.cutSlowest(claimsOn(HeapAccount.SLOW_CLIENTS).keySet())) {
+                Admission.cutSlowest(List.of(stalled));
+            }
+            return false;
+        }
+        claimsOn(HeapAccount.SLOW_CLIENTS)
+                .computeIfAbsent(stalled, _ -> heap.claim(HeapAccount.SLOW_CLIENTS))
+                .takeOver(Objects.requireNonNull(claimsOn(account).remove(stalled)));
+        return true;
+    }
+
+    private long free(HeapAccount account) {
+        return heap.sizeOf(account) - heap.heldOf(account);
+    }
+
+    private Map<Admission.Ticket, Heap.Claim> claimsOn(HeapAccount account) {
+        return claims.computeIfAbsent(account, _ -> new HashMap<>());
+    }
+}
