@@ -47,7 +47,7 @@ The second figures are from one server on the same store, after three changes th
 
 With no index, one server alone on 3 cores came back in 3.9 s at 10 million files, and two took 7.0 s. Most of that is the JVMs' start, so I left the loading of pages alone.
 
-An own table of 2 million files had a median plan of 25 ms, a cleanup of 67 ms and a takeover of 1.5 s, beside compilers. Its repair made the sequencer change four times, so that now holds fewer files and threads.
+An own table of 2 million files had a median plan of 25 ms, a cleanup of 67 ms and a takeover of 1.5 s, beside compilers. Its repair made the sequencer change four times, so that now holds fewer files and threads. With no compiler beside it, it then took 51 s with no takeover. A load with manifests takes 70 s, and 21 s when repeated.
 Reading the code showed that each Iceberg load of an own table with no key decoded all its files.
 
 ## The first plan
@@ -55,6 +55,7 @@ Reading the code showed that each Iceberg load of an own table with no key decod
 It read every manifest for two reasons: to find those with the matching files, and to notice files that the table lacks. The second is the comparison's work, and lookups and the connectors' plans already rest on that.
 So a plan now reads until it has found each of its files as often as the table has it. Sequence numbers and partition ranges only give the order, so a writer's wrong range costs time and no row.
 Stopping early took hashes of 63 bits: with the 32 of before, one plan in 400 would have stopped at another file. A file that is not found still means the whole plan of the source.
+At a million files, on 3 cores, the first plan fell from 10 s to 1.6 s. But the median of the next nine rose from 89 to 384 ms, since each that meets a new commit of 100,000 files reads its ten manifests.
 Building the entry from the table's own record would need no manifest, but that has no partition values, statistics or first row id.
 
 ## Vectors

@@ -64,6 +64,7 @@ public record LinkedLake(Path folder, int files) {
             // About 10,000 entries each, as a real table's have with their statistics.
             Table table = catalog.buildTable(
                             name, new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())))
+                    .withLocation(tableLocation())
                     .withProperty(TableProperties.MANIFEST_TARGET_SIZE_BYTES, "250000")
                     .create();
             int usualSize = bytesOf(1).length;
@@ -93,6 +94,10 @@ public record LinkedLake(Path folder, int files) {
                         CatalogProperties.WAREHOUSE_LOCATION,
                         warehouse.toString()));
         return catalog;
+    }
+
+    public String tableLocation() {
+        return "file://" + folder;
     }
 
     public List<Integer> startsOf(int groupSize) {

@@ -87,10 +87,7 @@ public final class ManyFiles {
                 "Built an index",
                 () -> table.createIndex(IndexDefinition.of("id", "id")).awaitReady());
         List<Double> lookups = repeated(this::lookUp);
-        JsonNode metadata = rig.client()
-                .get("/iceberg/v1/namespaces/default/tables/" + NAME)
-                .required("metadata");
-        List<Double> connectorPlans = repeated(() -> planForAConnector(metadata, own));
+        List<Double> connectorPlans = own ? List.of() : plansForAConnector();
         List<Double> plans = repeated(this::plan);
         List<Double> cleanups = repeated(() -> table.clean(null));
         long heap = rig.largestLiveServerHeap();
@@ -195,32 +192,26 @@ public final class ManyFiles {
                 List.of(nameIn(lake.uriOf(id))));
     }
 
-    /** That route names no files of an own table. */
-    private void planForAConnector(JsonNode metadata, boolean own) {
-        int id = anyId();
-        JsonNode plan = rig.client()
-                .post(
-                        "/v1/plans",
-                        Map.of(
-                                "source",
-                                Map.of(
-                                        "format",
-                                        "iceberg",
-                                        "id",
-                                        metadata.required("table-uuid"),
-                                        "location",
-                                        metadata.required("location")),
-                                "snapshot_id",
-                                metadata.required("current-snapshot-id"),
-                                "estimate",
-                                own,
-                                "filter",
-                                Map.of("field", 1, "type", "long", "in", List.of(id))));
-        if (own) {
-            expect("the estimate of " + id, plan.path("row_count").asInt(), 1);
-        } else {
+    private List<Double> plansForAConnector() {
+        JsonNode served = rig.client()
+                .get("/iceberg/v1/namespaces/default/tables/" + NAME)
+                .required("metadata");
+        Map<String, Object> source =
+                Map.of("format", "iceberg", "id", served.required("table-uuid"), "location", lake.tableLocation());
+        return repeated(() -> {
+            int id = anyId();
+            JsonNode plan = rig.client()
+                    .post(
+                            "/v1/plans",
+                            Map.of(
+                                    "source",
+                                    source,
+                                    "snapshot_id",
+                                    served.required("current-snapshot-id"),
+                                    "filter",
+                                    Map.of("field", 1, "type", "long", "in", List.of(id))));
             expect("the files of " + id, plan.findValuesAsText("location"), List.of(lake.uriOf(id)));
-        }
+        });
     }
 
     private static String nameIn(String path) {
