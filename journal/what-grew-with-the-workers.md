@@ -30,8 +30,8 @@ The rule has no mutation. A stranger gets no task, so in the simulation it never
 Every node listed each further store's owner every 2 s, and pinged each idle one. **No benchmark showed it**, because those requests are made below the store that counts. By arithmetic, 100 workers and 88 stores made up to 8,800 a second,
 or 1.8 million in a job whose own requests are 1.2 million.
 
-A worker now checks a store's owner only before it changes that store, under the same lease of 4 s. That costs a write one more round trip if the lease has lapsed. An idle worker no longer turns down another main store's bid: a server does, and
-a worker with no server stops at its next change. In the simulation two idle workers on 12 data stores made 1,514 requests a minute, and now make about as many as on two. They still look for retirements every 2 s, since any node may object to one.
+A worker now checks a store's owner only before it changes that store, under the same lease of 4 s. That costs a write one more round trip if the lease has lapsed. Its server turns down another main store's bid.
+I first left that to servers altogether, which `LoneWorkerTest` caught. So a worker that no server has answered for 2.5 s watches every store again. In the simulation two idle workers on 12 data stores made 1,514 requests a minute, and now make about as many as on two. They still look for retirements every 2 s, since any node may object to one.
 
 A starting worker also ran the probe of put-if-absent: about 210 requests on S3, and a listing that holds the probes of all who start with it. A worker commits nothing, so it now makes four requests.
 

@@ -65,6 +65,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -157,7 +158,9 @@ public final class Node implements AutoCloseable {
             return opened;
         });
         storeWait.until(cluster::acquire);
-        cluster.keepRenewing(options.role.serves());
+        AtomicReference<BooleanSupplier> hasAServer = new AtomicReference<>(() -> false);
+        cluster.keepRenewing(() -> options.role.serves()
+                || !Objects.requireNonNull(hasAServer.get()).getAsBoolean());
         Reserve reserve = new Reserve(cluster, scheduler);
         storeWait.until(() -> {
             try {
@@ -182,6 +185,7 @@ public final class Node implements AutoCloseable {
 
         Proofs proofs = new Proofs(counted, scheduler);
         stops.push(proofs::close);
+        hasAServer.set(proofs::hasAServer);
         transport.keepToNodesOf(proofs, scheduler);
         boolean remote =
                 options.storeDelay || Locations.isS3Uri(cluster.config().main().toString());

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -142,24 +143,22 @@ public final class ClusterStore implements ObjectStore {
     /**
      * So that no request of a node waits for a renewal.
      *
-     * @param idleStoresToo for a server. Workers ask a store only when they use it, or such requests would number workers times stores.
+     * @param idleStoresToo false for a worker that has a server. It asks only the stores that it uses, or such requests would number workers times stores.
      */
-    public void keepRenewing(boolean idleStoresToo) {
-        if (idleStoresToo) {
-            tenancies.keepRenewing();
-        }
+    public void keepRenewing(BooleanSupplier idleStoresToo) {
+        tenancies.keepRenewing(idleStoresToo);
         if (health.hasFurtherStores()) {
             watchFurtherStores(idleStoresToo);
         }
     }
 
-    private void watchFurtherStores(boolean idleOnesToo) {
+    private void watchFurtherStores(BooleanSupplier idleOnesToo) {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
             if (!closed) {
                 watchFurtherStores(idleOnesToo);
                 // If it fails, a request reads for itself, and reports what it meets.
                 scheduler.start(retirements::renew);
-                if (idleOnesToo) {
+                if (idleOnesToo.getAsBoolean()) {
                     // That has them looked at.
                     health.troubles();
                 }

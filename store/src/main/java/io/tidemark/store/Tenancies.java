@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -101,8 +102,8 @@ final class Tenancies {
     }
 
     /** So that no commit waits for a renewal, and bids are turned down while a cluster is idle or has older servers. */
-    void keepRenewing() {
-        byAddress.forEach(this::renewSoon);
+    void keepRenewing(BooleanSupplier wanted) {
+        byAddress.forEach((address, tenancy) -> renewSoon(address, tenancy, wanted));
     }
 
     /** Whatever is at that address from now on is none of the cluster's business. */
@@ -128,18 +129,20 @@ final class Tenancies {
         return store instanceof Guarded guarded ? guarded.plain() : store;
     }
 
-    private void renewSoon(URI address, Tenancy tenancy) {
+    private void renewSoon(URI address, Tenancy tenancy, BooleanSupplier wanted) {
         scheduler.after(Tenancy.RENEWAL_INTERVAL, () -> {
             if (ended || retired.contains(address)) {
                 return;
             }
             try {
-                tenancy.renew();
+                if (wanted.getAsBoolean()) {
+                    tenancy.renew();
+                }
             } catch (RuntimeException e) {
                 // The next change tries for itself, and reports what it meets.
                 LOG.debug("Cannot check who owns a store: {}", e.getMessage());
             }
-            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(address, tenancy));
+            tenancy.loss().ifPresentOrElse(why -> LOG.error("{}", why), () -> renewSoon(address, tenancy, wanted));
         });
     }
 

@@ -152,7 +152,7 @@ public final class Machine {
                 while (!Client.succeeds(several::acquire)) {
                     node.scheduler().sleep(START_RETRY);
                 }
-                several.keepRenewing(workerSlots == 0);
+                several.keepRenewing(() -> workerSlots == 0 || !proofs.hasAServer());
             }
             while (!Client.succeeds(start)) {
                 node.scheduler().sleep(START_RETRY);

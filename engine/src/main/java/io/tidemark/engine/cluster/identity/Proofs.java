@@ -26,6 +26,9 @@ public final class Proofs implements AutoCloseable {
 
     private static final Duration LONGEST_CLOSE = Duration.ofSeconds(1);
 
+    /** Longer than a poll, and short enough for a worker to turn down a bid for a store in its server's place. */
+    private static final Duration SERVER_SILENCE = Duration.ofMillis(2500);
+
     private record Proof(String name, long writtenNanos) {}
 
     private final ObjectStore store;
@@ -40,6 +43,11 @@ public final class Proofs implements AutoCloseable {
         this.scheduler = scheduler;
         this.lifetime = new Lifetime(scheduler);
         this.vouchers = new Vouchers(scheduler);
+    }
+
+    /** For a worker, which calls only servers. */
+    public boolean hasAServer() {
+        return vouchers.anyHonouredWithin(SERVER_SILENCE);
     }
 
     /** What these proofs have earned. */

@@ -31,6 +31,11 @@ final class Vouchers {
         forgetLapsed();
     }
 
+    synchronized boolean anyHonouredWithin(Duration time) {
+        return !honouredNanos.isEmpty()
+                && scheduler.since(honouredNanos.firstEntry().getValue()).compareTo(time) < 0;
+    }
+
     Optional<String> toShowAt(String url) {
         return passes().stream().findFirst().map(pass -> voucher(pass, url));
     }
