@@ -15,6 +15,15 @@ Every read needs every key set of the tail. A lookup needs most runs. A twin's n
 The keys of rows had no twin, since their file has them too. Putting the two apart would have cost no request, but each reader would then need the Parquet file, which the tail's reader knows nothing of.
 So they get a twin where their store is one of several and not the main one. With a single upload store both a file and its keys are in it, and that store is vital as before.
 
+## Receipts
+
+Listing where the twins lay on real folders showed that 12 of 26 runs of request ids shared a store with their twin. `Output` drew names apart for a list of extensions, and theirs was added to the product later.
+With that store away, a cold server answered every commit with 503. With it lost, the ids had to be given up, and one of them could then commit twice.
+
+The runs of files' receipts had the same fault with no twin at all. A large import writes one, and each later commit of files asks it, so one absent data store stopped them all.
+Twins would have needed a second path in the reader and the merge. These runs are small and seldom written, so they now go to the main store, without which nothing commits anyway.
+A run that is already in a data store stays there until it is merged. The remaining copy of a run of request ids gets no new twin after a retirement, and expires within the period of requests.
+
 ## Runs
 
 A lookup that fails on a run takes its files for debt in a private copy of the index, and goes on (`Detour`). After 10 s the sequencer records the same for everyone (`AbsentStores`).

@@ -170,7 +170,7 @@ public record ReceiptArchiver(Term term, int batch) {
         replaced.forEach(run -> inputs.add(new RunOfReceipts(term.node(), run).keys()));
         RunOfReceipts written = RunOfReceipts.write(
                 term.node(),
-                job.output().names(term.node(), "receipts").get(),
+                job.output().nameInMainStore(term.node(), "receipts"),
                 merged(inputs),
                 replaced.stream().mapToLong(ReceiptRun::before).reduce(before, Math::max));
         // It is about to become the only copy.

@@ -72,7 +72,7 @@ public record LostReceipts(Term term) {
                     .sorted(ReceiptKey.ORDER)
                     .distinct();
             RunOfReceipts written = RunOfReceipts.write(
-                    term.node(), job.output().names(term.node(), "receipts").get(), keys, lost.before());
+                    term.node(), job.output().nameInMainStore(term.node(), "receipts"), keys, lost.before());
             written.requireWhole();
             job.await(job.record(new ReceiptsArchived(job.pin(), List.of(), List.of(lost), written.run())));
         }

@@ -6,17 +6,30 @@ import io.tidemark.store.Twins;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Where a task writes: under its job's pin, or under the name of a commit's upload. */
 public record Output(String prefix) {
-    /** Vectors, shards of the delete log and key sets. */
-    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys");
+    /** Vectors, shards of the delete log, key sets and receipts of requests. */
+    private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys", "requests");
 
     public Supplier<String> names(NodeContext node, String extension) {
         return () -> node.store()
                 .health()
                 .choose(
-                        () -> HashPrefix.tagged(prefix + node.scheduler().uniqueName() + "." + extension),
+                        () -> anyName(node, extension),
                         name -> WITH_TWINS.contains(extension) ? List.of(name, Twins.of(name)) : List.of(name));
+    }
+
+    /** For a job's object that commits need, that has no twin, and that cannot be made again. */
+    public String nameInMainStore(NodeContext node, String extension) {
+        return Stream.generate(() -> anyName(node, extension))
+                .filter(name -> node.store().health().furtherStoreOf(name).isEmpty())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String anyName(NodeContext node, String extension) {
+        return HashPrefix.tagged(prefix + node.scheduler().uniqueName() + "." + extension);
     }
 }

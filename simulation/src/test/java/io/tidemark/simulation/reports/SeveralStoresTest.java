@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
@@ -20,6 +21,7 @@ import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
@@ -31,11 +33,13 @@ import io.tidemark.timeline.state.Retention;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +55,7 @@ class SeveralStoresTest {
     private static final int FILES = 12;
     private static final Settings SETTINGS =
             Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000"));
+    private static final Settings STORING_RECEIPTS = SETTINGS.with(Map.of("receipts_per_run", "4", "page_files", "2"));
 
     @ParameterizedTest
     @EnumSource(names = {"REFUSES", "SHOWS_NOTHING"})
@@ -87,6 +92,42 @@ class SeveralStoresTest {
             story.await("settling", () -> Client.succeeds(() -> story.client.execute(settle)));
             assertThat(story.state().tail().unsettledBy(Long.MAX_VALUE)).isFalse();
             assertOnlyFail(Map.of(), ErrorCode.UNAVAILABLE, story);
+        });
+    }
+
+    @Test
+    void noRequestIdIsLostWithIt() {
+        tell(STORING_RECEIPTS, Story.TAGGED, 1, 0, (story, stores) -> {
+            Map<Write, Long> instants = new LinkedHashMap<>();
+            for (int id = 0; id < FILES; id++) {
+                Write request = story.request(story.upload(story.spec(), row(id, "first")));
+                instants.put(request, story.client.commit(request));
+            }
+            story.client.execute(new Clean(null, false));
+            assertThat(story.state().ledger().runsOfRecent()).isNotEmpty();
+
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+            restartAll(story);
+
+            instants.forEach((request, instant) ->
+                    assertThat(story.client.commit(request)).isEqualTo(instant));
+            stores.bringAllBack();
+        });
+    }
+
+    @Test
+    void filesAreCommittedWithoutItAfterALargeImport() {
+        tell(STORING_RECEIPTS, Story.TAGGED, 3, 0, (story, stores) -> {
+            IntFunction<Cargo> file = id -> story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(id, "a")));
+            story.commit(IntStream.range(0, FILES).mapToObj(file).toArray(Cargo[]::new));
+            assertThat(story.state().ledger().runs()).isNotEmpty();
+
+            stores.addresses().forEach(store -> stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES));
+            restartAll(story);
+
+            Write request = story.request(file.apply(FILES));
+            story.await("a commit", () -> Client.succeeds(() -> story.client.commit(request)));
+            stores.bringAllBack();
         });
     }
 
@@ -269,8 +310,17 @@ class SeveralStoresTest {
     }
 
     private static void tell(Schema schema, int dataStores, int uploadStores, BiConsumer<Story, FurtherStores> script) {
+        tell(SETTINGS, schema, dataStores, uploadStores, script);
+    }
+
+    private static void tell(
+            Settings settings,
+            Schema schema,
+            int dataStores,
+            int uploadStores,
+            BiConsumer<Story, FurtherStores> script) {
         for (int seed = 1; seed <= 4; seed++) {
-            Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, SETTINGS);
+            Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, settings);
             cluster.makeNodesQuick();
             FurtherStores stores = cluster.addStores(dataStores, uploadStores);
             Story.tell(cluster, 2, story -> script.accept(story, stores));
