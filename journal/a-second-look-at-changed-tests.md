@@ -32,3 +32,19 @@ Another reviewer, who wrote none of these, asked the same questions. One change 
 The last four were judged from the code. The three deleted scripts of `known-bugs` went with fixes of their bugs, and were not run again.
 
 Seed 9 catches the mutation `own-receipts`, with wrong rows. The rules for late copies of commits and for settings that were put back have no mutation, and `docs/simulation.md` says why.
+
+## Changes that came with several stores and resting tables
+
+A third reviewer wrote none of these. Three allowances were wider than their reasons, and were narrowed.
+
+| Change | Was the test wrong? | Is it as strict? |
+| --- | --- | --- |
+| `Auditor` audits the horizon in place of a followed snapshot's instant below it | Only for a record with no step, whose snapshot cleanup may have passed. | No: a record that expired its own snapshots would have passed. Those with steps are audited at their own instants again. |
+| `UpkeepTest` does not count a commit's reads | Yes. The second copy of a doubled read can come at any later time. | No: it also hid reads of `.part` objects, which one test forbids. It now leaves out only reads of Parquet files. |
+| The simulation's repairer accepts a refusal that names `retire-store` | Yes. A repair is now refused while a store is away. | It now does so only in runs with several stores. There it does not check that one was away. |
+| `ClusterStoreTest` lets a node start with an emptied upload store | The rule changed on purpose. | Yes. It now also checks that the store takes no write after that start. |
+| `Ending` loses a store in place of one object | No. | Yes for nine seeds in ten. The tenth has several stores, and makes only the new check. |
+| The history check passes over a read that names a missing run | It had no lost stores before. | Yes without `--lose-store`. With it, any run is excused from the loss on, but the last lookups and verifications of own tables are repeated until they succeed. |
+| `UnreadableObjectTest`, `S3BadRepliesTest` and others use `StoreFault` | No. | Yes. The faults and assertions are the same. |
+| Six mutations were fitted to moved code | No. | Yes. Each removes the same rule. This was judged from the code. |
+| `StoreProbeTest`, `FileSetTest`, `ArchitectureTest` | No. | They only gained cases, or lost an exception. |

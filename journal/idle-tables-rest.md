@@ -13,7 +13,7 @@
 The mark is in the name of the agenda's entry, so the listing that servers make anyway brings it. A table's turn in the 30 s comes from its id and the clock. So a dead server's tables need no takeover at all: the next home looks at the same times.
 
 **Reads.** Waking a table for each read would have been plainly safe, but costs a fence where 0.4.0 had none. So a read compares marks itself. That makes the mark a matter of safety, with two rules:
-it is that of the last look that was *followed*, taken once the follower has stopped, and the read takes the state after its look. The mutations are `resting-mark` and `resting-followed-mark`. No seed has caught the second yet.
+it is that of the last look that was *followed*, taken once the follower has stopped, and the read takes the state after its look. The mutations are `resting-mark` and `resting-followed-mark`. No seed has caught the second. `IdleTablesTest` does: it counts the looks until a table rests, and then replays the run with a commit right after each of the last two.
 The order of look and state has none. It matters only if a catalog returns to the very same metadata, which the model's rollback never does.
 
 **Polling.** I first meant the gap to be a share of the time since the last commit. For 5 s at p99 on a table that commits each 30 s, that share is a 32nd, and each lone commit then costs over 100 looks, or 2,000 a second under the skew (arithmetic).

@@ -110,6 +110,19 @@ class CopiedStoreTest {
     }
 
     @Test
+    void aCallerThatOnlyACopysServerKnowsGetsNoPieces() {
+        live.start("server");
+        String worker = live.start("worker").url();
+        sync(live.store(), copy.store());
+        String serverOfCopy = copy.start("server").url();
+        try (HttpTransport peer = transportOn(new FolderStore(copy.store()))) {
+            assertThat(peer.healthy(serverOfCopy, PATIENCE)).isTrue();
+            assertThatThrownBy(() -> peer.askWorker(worker, Smile.write(Map.of("slices", List.of())), PATIENCE))
+                    .hasMessageContaining("has not shown");
+        }
+    }
+
+    @Test
     void aPassEndsWithTheProcessThatGaveIt() {
         Node first = live.start("server", Map.of());
         try (HttpTransport transport = transportOn(new FolderStore(live.store()))) {

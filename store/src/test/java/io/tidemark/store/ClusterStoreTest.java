@@ -185,6 +185,7 @@ class ClusterStoreTest extends StoreContract {
             claim.set(new DamagedObjectException("layout/claim", "it was emptied"));
             assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.get("tables/t/uploads/a"));
             store.checkFurtherStores();
+            assertFails(ErrorCode.UNAVAILABLE, "emptied", () -> store.put("tables/t/uploads/a", new byte[1]));
             claim.set(ErrorCode.INVALID.error("It is another cluster's"));
             assertFails(ErrorCode.INVALID, "another", store::checkFurtherStores);
         }

@@ -84,10 +84,14 @@ final class Auditor implements TableSource {
                 audit(after.instant() - 1);
                 audit(after.instant());
             }
+            case SnapshotsFollowed followed
+            when followed.steps().isEmpty() ->
+                // Cleanup may have passed the instant of the snapshot whose deletes it brings.
+                audit(Math.max(after.snapshots().lastKey(), after.horizon()));
             case SnapshotsFollowed followed ->
                 after.snapshots().descendingKeySet().stream()
-                        .limit(Math.max(1, followed.steps().size()))
-                        .forEach(instant -> audit(Math.max(instant, after.horizon())));
+                        .limit(followed.steps().size())
+                        .forEach(this::audit);
             case Compacted _, VectorsGrown _, DeletesLogged _, DeletesMerged _, Cleaned _ -> audit(anyInstant());
             case FilesCovered covered
             when unverified.contains(covered.index()) -> verify(after.index(covered.index()), anyInstant());

@@ -51,7 +51,9 @@ final class Repairer {
         } catch (TidemarkException e) {
             boolean overtaken =
                     e.code() == ErrorCode.REFUSED && oracle.state().header().dropped();
-            boolean putOff = e.code() == ErrorCode.REFUSED && e.getMessage().contains("retire-store");
+            boolean putOff = e.code() == ErrorCode.REFUSED
+                    && cluster.furtherStores().isPresent()
+                    && e.getMessage().contains("retire-store");
             if (!overtaken && !putOff && !oracle.explains(e)) {
                 throw e;
             }

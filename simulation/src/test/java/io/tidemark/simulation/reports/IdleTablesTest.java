@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,25 @@ class IdleTablesTest {
     }
 
     @Test
+    void aCommitJustBeforeATableRestsIsRead() {
+        IdleTablesTest rehearsal = new IdleTablesTest();
+        rehearsal.tell(() -> rehearsal.followOneUntil(rehearsal::firstRests));
+        long looksUntilRest = rehearsal.source.looks();
+
+        for (long looks : List.of(looksUntilRest - 1, looksUntilRest)) {
+            IdleTablesTest replay = new IdleTablesTest();
+            replay.tell(() -> {
+                replay.followOneUntil(() -> replay.source.looks() >= looks);
+                assertThat(replay.firstRests()).isFalse();
+                replay.writer.appendForNow();
+                replay.user.sleep(Duration.ofSeconds(2));
+
+                assertThat(replay.rowsOfTheFirst()).isEqualTo(2);
+            });
+        }
+    }
+
+    @Test
     void aTableThatCommitsEachMinuteIsFollowedWithinFiveSeconds() {
         tell(() -> {
             follow(1);
@@ -192,6 +212,19 @@ class IdleTablesTest {
         follow(TABLES);
         user.sleep(CYCLE.multipliedBy(3));
         assertThat(states()).allMatch(state -> state.leader().resting());
+    }
+
+    private void followOneUntil(BooleanSupplier condition) {
+        follow(1);
+        long startNanos = user.nanoTime();
+        while (!condition.getAsBoolean()) {
+            assertThat(user.since(startNanos)).isLessThan(CYCLE.multipliedBy(3));
+            user.sleep(Duration.ofMillis(5));
+        }
+    }
+
+    private boolean firstRests() {
+        return states().getFirst().leader().resting();
     }
 
     private void follow(int tables) {

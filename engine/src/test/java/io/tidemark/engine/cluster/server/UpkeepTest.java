@@ -638,7 +638,7 @@ class UpkeepTest {
         ObjectStore watched = new ForwardingStore(store) {
             @Override
             public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-                if (!isOfACommit()) {
+                if (!(slice.location().endsWith(".parquet") && isOfACommit())) {
                     reads.add(slice.location());
                     readStarts.add(slice.slice(0, 0));
                 }
