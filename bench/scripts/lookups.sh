@@ -28,8 +28,8 @@ generate() {
 
 case $experiment in
   fresh)
-    TIDEMARK_JAVA_OPTS="-Xms8g -Xmx8g -XX:+AlwaysPreTouch" on_cluster lookup --store-delay --covering --rows 10000000 --server-jvm=-XX:+AlwaysPreTouch \
-      --keys-per-second 10000 --postcodes-per-second 0 --warm-seconds 39 --lookup-seconds 12 --windows hot,uniform,batches,overload,kill "$@"
+    TIDEMARK_JAVA_OPTS="-Xms6g -Xmx6g -XX:+AlwaysPreTouch" on_cluster lookup --store-delay --covering --rows 10000000 --server-jvm=-XX:+AlwaysPreTouch \
+      --hold-seconds 0 --keys-per-second 10000 --postcodes-per-second 0 --warm-seconds 39 --lookup-seconds 12 --windows hot,uniform,batches,overload,kill "$@"
     ;;
   billion)
     generate --rows "${ROWS:-1000000000}"
