@@ -57,6 +57,25 @@ A refusal costs about as much as an answer, and refused callers come straight ba
 
 We had blamed the 512 threads for the rest of the loss, but the last line took 310 µs a lookup against 307, so we took it out.
 
+## On 32 cores
+
+`bench/scripts/lookups.sh fresh` on an idle AMD EPYC virtual machine, by turns with bc4fa257, each run with a new seed. Windows last 12 s.
+
+| Covered keys, 10,000 a second offered | Before | After |
+| --- | --- | --- |
+| Hot keys: p50; p99, ms | 3.4 to 3.6; 120, 118, 124 | 1.8 to 1.9; 7.1, 7.1, 8.7 |
+| Their ms of the servers' CPU; all nodes' store requests for each | 0.80; 0.03 | 0.47 to 0.51; 0.01 |
+| Uniform keys: answered a second; p99, ms | 5,600 to 6,850; 5,352, 5,079, 3,684 | All; 160, 418, 1,303 |
+| 60,000 keys a second in batches: p50; p99, ms; CPU | Had not ended when we stopped the run, over 25 s later | 25 to 28; 75 to 79; 50 µs a key |
+| 2,000 callers: answered a second; for each core-second | Not reached | 19,000 to 22,100; 2,440 to 2,800 |
+| The slowest while the sequencer is killed, ms | Not run | 1,355, 1,390, 1,031 |
+
+Each new run checked over 800,000 answers, and none was wrong or failed. The old runs were stopped before their check.
+
+- **Uniform keys miss the goal.** Their window began about a minute into ingest, when the first settling and compaction are due. Before that, each second's p99 was 6 to 10 ms. Then it was hundreds for two to five seconds. We have no profile of that. Lookups that miss a deletion vector do not share its read, and much code is compiled again then.
+- **5,000 a core is missed.** With raw sockets and only the latest instant, a follower took 200 to 250 µs a lookup, without its compiler. The figure above also has commits, roll calls among three, and a fifth of the lookups at older instants.
+- **A kill misses 500 ms at this rate.** Reads then ask the store, and by arithmetic 512 places at 100 ms each allow each survivor just the 5,000 a second that it gets. At 200 a second the slowest took 478 ms. Waiting for the log's end without a place is the next thing to try.
+
 ## Left
 
 **A cold wide row** still has a p99 of over 300 ms. In the [model of its three rounds](maps-of-pages.md#a-cold-lookup), sending the first two twice gives 242 ms for 37 requests, and also repeating pieces every 36 ms gives 203 for 46.

@@ -39,6 +39,8 @@ Lance 12.0 inside the client, and Tidemark over HTTP with the reply parsed as Ar
 
 One key misses twice Lance's speed, and the format does not rule that out. Its fetch is 0.4 ms. Snappy is a fifth of the server's samples, mostly for the id and the time, and no other method of ours has over 3%.
 
+After [the work on the hot path](lookups-under-ingest.md), one run on Spark's file with four cores and 30 s of warming gave 1.40, 106 and 68 ms, against Lance's 3.30, 273 and 210. That is 2.4, 2.6 and 3.1 times. The extra core and the warming may account for much of it.
+
 ## A cold lookup
 
 It is three rounds in turn: the index's block, the footer and the map, and some 28 pieces. The last waits for its slowest read. With delays of 30 ms at the median and 150 at p99, and no CPU, a model of that gives:
