@@ -11,5 +11,13 @@ root package, where `NodeContext` named `build` and `cleanup`. A command could r
 
 `NodeContext` named its users because two of its parts mixed what a process remembers with the work that uses it. `PieceKeepers` and `AgeMemory` are now the memory alone.
 
+163 files named `NodeContext`, and most of them only read and write objects. They now take `Storage`, an interface with its scheduler, store and cache, so no caller changed. We narrowed all 124 candidates, and put back each that no longer compiled.
+96 files still name the whole context, of which 44 are tasks. Three parameters in place of the interface would have lengthened every signature on the way.
+
+**What went wrong.** We gave a commit's report its encoding as one number, and forgot that a route returned the same record as JSON. A repeated commit answered `-6` until the history check and a test of the routes showed it.
+We had run only the tests of the engine.
+
 **What stays.** `SequencerClock` still asks in the disguise that 0.4.0 speaks, and a commit that is turned away still gets 0. Both can go once no 0.4.0 node can run beside a new one.
 The paths' columns and the units of times stay ordinary properties, since clients read them.
+
+**One rig for the known bugs.** Their six rigs and two helpers had 1,005 lines, and the one that replaces them has about 330. All 22 scripts behaved as before, also with `--control`.

@@ -103,3 +103,5 @@ So what is left on a nearby MinIO is probably no wait for the worker's threads, 
 The writer's own entries and the store's queue remain as suspects.
 
 With S3's delay, 2,757 idle writes and 2,891 in builds gave +4% (-4 to 18), on three cores of a busy machine. That run had 18 cycles, and a verdict needs 20.
+
+`EndpointLimitTest` went with the limit that it tested. `StoreQueuesTest` replaces it.

@@ -25,7 +25,8 @@ public record NodeContext(
         PieceKeepers pieces,
         Sources sources,
         IndexCopies indexCopies,
-        AgeMemory ages) {
+        AgeMemory ages)
+        implements Storage {
     private static final long MOST_KEPT_PIECE_BYTES = 1 << 30;
 
     /** All tasks of a context share one run writer, and so its sort buffers and its last pieces. */
@@ -141,9 +142,5 @@ public record NodeContext(
     public NodeContext during(TakeIn takeIn) {
         return new NodeContext(
                 scheduler, takeIn, cache, transport, metrics, settings, runWriter, pieces, sources, indexCopies, ages);
-    }
-
-    public ParquetFiles parquet() {
-        return new ParquetFiles(store, scheduler, cache);
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.engine.build;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.EntryShape;
@@ -58,7 +59,7 @@ public record MergeRange(
                 node, byLocation, (store, prefetch) -> merge(node, InlineBytes.before(store, enclosures), prefetch));
     }
 
-    private Shards merge(NodeContext node, ObjectStore store, Prefetch prefetch) {
+    private Shards merge(Storage node, ObjectStore store, Prefetch prefetch) {
         RunMerger merger = new RunMerger(store, prefetch, node.scheduler(), node.cache(), shape);
         RowMask mask = leftOut instanceof Slice stored
                 ? node.cache()

@@ -2,7 +2,7 @@ package io.tidemark.engine.build;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Job;
 import io.tidemark.format.part.HashPrefix;
 import io.tidemark.format.run.Shard;
@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param merge see {@link #nameOf}
  */
-record MergeReceipts(NodeContext node, Job job, String merge) {
+record MergeReceipts(Storage node, Job job, String merge) {
     static final int FEATURE_LEVEL = 2;
 
     private static final Envelope ENVELOPE = new Envelope("TMRC", 1);
@@ -38,7 +38,7 @@ record MergeReceipts(NodeContext node, Job job, String merge) {
     private static final int LOOKS = 20;
 
     /** The task does not wait, since a fixed name cannot pass over a slow store. */
-    static void leave(NodeContext node, String location, Shards result) {
+    static void leave(Storage node, String location, Shards result) {
         node.scheduler().start(() -> node.store().putIfAbsent(location, ENVELOPE.seal(Smile.write(result))));
     }
 

@@ -1,7 +1,7 @@
 package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.PastRequests;
@@ -28,7 +28,7 @@ public final class Garbage {
     }
 
     /** Also knows which of the uploads among these locations have been committed. */
-    static Garbage recalling(NodeContext node, TableState state, List<String> locations) {
+    static Garbage recalling(Storage node, TableState state, List<String> locations) {
         Ledger held = state.ledger();
         List<String> doubted = locations.stream()
                 .filter(location -> !held.runsOfRecent().isEmpty()

@@ -4,7 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  *
  * A veiled location is the folder above a path's values, and a digest of the whole path.
  */
-public record ReleasedFiles(NodeContext node, TablePaths paths) {
+public record ReleasedFiles(Storage node, TablePaths paths) {
     private static final Envelope FORMAT = new Envelope("TMRF", 1);
     /** A path from its first folder that is named for a value. */
     private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);

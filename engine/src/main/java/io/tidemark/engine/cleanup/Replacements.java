@@ -5,7 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadCache;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Keeps the inputs of a compaction for as long as its output cannot be read, since they are then the only copy of its rows.
  * The output may have been lost or damaged since its record, or an older release may have recorded it unseen.
  */
-public record Replacements(NodeContext node, TableState state) {
+public record Replacements(Storage node, TableState state) {
     private static final Logger LOG = LoggerFactory.getLogger(Replacements.class);
     /** Few, since each takes the buffers of a scan. */
     private static final int PARALLEL_READS = 2;

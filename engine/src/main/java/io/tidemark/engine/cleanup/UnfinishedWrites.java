@@ -1,6 +1,6 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What killed writers leave of a table's objects. Discarding a write that still runs only makes it fail. */
-record UnfinishedWrites(NodeContext node, TableState state) {
+record UnfinishedWrites(Storage node, TableState state) {
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
 
     /** Discards those that can no longer become a part of the table. */

@@ -3,7 +3,7 @@ package io.tidemark.engine.columns;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
@@ -56,10 +56,10 @@ public final class TimeUnits {
     /** What the files below an id hold, and since which instant. */
     private record Survey(long nextFileId, Map<Use, Long> since) {}
 
-    private final NodeContext context;
+    private final Storage context;
     private volatile @Nullable Survey known;
 
-    public TimeUnits(NodeContext context) {
+    public TimeUnits(Storage context) {
         this.context = context;
     }
 

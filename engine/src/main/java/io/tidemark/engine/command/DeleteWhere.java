@@ -19,12 +19,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
-/**
- * Deletes the rows that meet a condition when it begins. Its reply is the instant from which they are gone. If its request id
- * has been used for another condition, they stay, and the reply is that deletion's instant, negated.
- */
+/** Deletes the rows that meet a condition when it begins. */
 @Since(Deletion.FEATURE_LEVEL)
-public record DeleteWhere(Deletion deletion) implements Command {
+public record DeleteWhere(Deletion deletion) implements SequencerRequest<DeleteWhere.Done> {
+    /**
+     * @param instant from which they are gone
+     * @param repeated the request id has been used for another condition, so they stay, and the instant is that deletion's
+     */
+    public record Done(long instant, boolean repeated) {}
 
     /** @param condition is given the column, whose type its values must have */
     public static DeleteWhere of(
@@ -53,11 +55,16 @@ public record DeleteWhere(Deletion deletion) implements Command {
     }
 
     @Override
-    public long run(Leadership leader) {
+    public Done answer(Leadership leader) {
         long instant = leader.jobs().deletions().delete(deletion);
         TakenFiles receipts =
                 new TakenFiles(leader.term().node(), leader.term().state(), leader.term()::confirmedState);
-        return receipts.tookAt(deletion.claim(), instant) ? instant : -instant;
+        return new Done(instant, !receipts.tookAt(deletion.claim(), instant));
+    }
+
+    @Override
+    public Class<Done> replyType() {
+        return Done.class;
     }
 
     @Override

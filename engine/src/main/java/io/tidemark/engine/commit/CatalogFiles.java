@@ -1,7 +1,7 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
@@ -44,7 +44,7 @@ public record CatalogFiles(
     }
 
     /** The server that inspected them may have another store than the sequencer. */
-    void requireStored(NodeContext node) {
+    void requireStored(Storage node) {
         Stream<Slice> files = sources.stream()
                 .filter(source -> !source.outsideStore())
                 .map(source -> new Slice(source.location(), 0, source.size()));

@@ -2,7 +2,7 @@ package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -36,7 +36,7 @@ final class CommitLoader {
     private static final int MOST_COMMITS_TO_HURRY = 8;
 
     private final Leadership leader;
-    private final NodeContext node;
+    private final Storage node;
     private final Commit commit;
     private final TableSpec table;
     private final boolean firstImport;

@@ -5,7 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.engine.task.Output;
@@ -48,7 +48,7 @@ final class FileParts {
     private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
-    private final NodeContext node;
+    private final Storage node;
     private final ParquetFiles parquet;
     private final TableSpec table;
     private final UploadName upload;

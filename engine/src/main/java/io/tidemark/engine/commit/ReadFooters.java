@@ -3,6 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
@@ -29,7 +30,7 @@ public record ReadFooters(
 
     @Override
     public Found run(NodeContext node) {
-        NodeContext taking = node.during(TakeIn.partOf(node.store(), defersChecks));
+        Storage taking = node.during(TakeIn.partOf(node.store(), defersChecks));
         try {
             return new Found(taking.parquet()
                     .inspectForBuilds(

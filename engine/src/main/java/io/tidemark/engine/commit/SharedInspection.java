@@ -1,6 +1,7 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
@@ -30,7 +31,7 @@ import java.util.stream.IntStream;
  *
  * @param node {@linkplain NodeContext#during during} the take-in
  */
-public record SharedInspection(NodeContext node, TaskBoard board, String tableId, Schema schema) {
+public record SharedInspection(Storage node, TaskBoard board, String tableId, Schema schema) {
     private static final int LEAST_FILES = 256;
     private static final int TASKS_PER_SLOT = 4;
     private static final int LEAST_FILES_PER_TASK = 32;
@@ -41,7 +42,7 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
 
     /** A file, and how its fields are to map to the table's columns. */
     public record Offer(String location, Binding binding) {
-        ParquetSource inspect(NodeContext node, Schema schema) {
+        ParquetSource inspect(Storage node, Schema schema) {
             return node.parquet().inspect(location, schema, binding);
         }
     }
@@ -61,7 +62,7 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
      * @param finished gets each step that lacked some, on any thread
      */
     static void survey(
-            NodeContext node,
+            Storage node,
             TaskBoard board,
             String tableId,
             List<List<String>> steps,
@@ -153,7 +154,7 @@ public record SharedInspection(NodeContext node, TaskBoard board, String tableId
      * @param here does the task at a place on this server
      */
     private static <R> void share(
-            NodeContext node,
+            Storage node,
             TaskBoard board,
             String tableId,
             List<? extends Task<R>> tasks,

@@ -3,6 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.SurveyedFiles;
 import io.tidemark.format.parquet.TakeIn;
@@ -23,7 +24,7 @@ public record SurveyFooters(String tableId, List<String> files, int parallelism)
         }
     }
 
-    void survey(NodeContext taking) {
+    void survey(Storage taking) {
         taking.parquet().inspectForBuilds(tableId, files, file -> file, parallelism, taking.parquet()::outlineOf);
     }
 

@@ -1,6 +1,6 @@
 package io.tidemark.engine.compaction;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.GeoNotes;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -30,10 +30,10 @@ public final class Compactor {
     private static final int READ_AHEAD_FILES = 8;
     private static final long MOST_BYTES_TO_READ_WHOLE = 2 << 20;
 
-    private final NodeContext context;
+    private final Storage context;
     private final Readers readers;
 
-    public Compactor(NodeContext context) {
+    public Compactor(Storage context) {
         this.context = context;
         this.readers = Readers.of(context);
     }

@@ -2,6 +2,7 @@ package io.tidemark.engine.deletion;
 
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
@@ -64,7 +65,7 @@ public record FindMatches(RowCondition condition, List<DataFile> files, List<Lon
                         .map(key -> ranges.contains(key, 0, key.length)));
     }
 
-    private RoaringBitmap matchesIn(NodeContext node, DataFile file, KeyRanges ranges) {
+    private RoaringBitmap matchesIn(Storage node, DataFile file, KeyRanges ranges) {
         node.scheduler().giveWay();
         IndexTerms terms = condition.keys().terms();
         if (byPath(file, terms, ranges).orElse(false)

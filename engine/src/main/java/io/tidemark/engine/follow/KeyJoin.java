@@ -2,7 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
@@ -44,7 +44,7 @@ final class KeyJoin {
         private record Key(Slice origin) implements CacheKey {}
 
         /** A worker's tasks share the filter. With too little memory it only lets more rows through. */
-        <R> R withFilter(NodeContext node, Function<HashFilter, R> work) {
+        <R> R withFilter(Storage node, Function<HashFilter, R> work) {
             long wanted = HashFilter.bytesFor(keys);
             return node.cache()
                     .forJobs()
@@ -55,7 +55,7 @@ final class KeyJoin {
                             work);
         }
 
-        private HashFilter load(NodeContext node, double shareOfRoom) {
+        private HashFilter load(Storage node, double shareOfRoom) {
             HashFilter filter = new HashFilter((long) (keys * shareOfRoom), KeyHash.BITS);
             node.scheduler().map(hashes, PARALLEL_READS, slice -> {
                 long[] some = HashList.open(node.store().read(slice), slice.location());

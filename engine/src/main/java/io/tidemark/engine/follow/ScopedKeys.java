@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.key.DigestRows;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 final class ScopedKeys {
     private static final int MOST_ROWS_HELD = 1 << 20;
 
-    private final NodeContext node;
+    private final Storage node;
     private final int ranges;
     private final Output output;
     private final DigestRows rows = new DigestRows();
@@ -24,7 +24,7 @@ final class ScopedKeys {
     private final Consumer<DigestRows> onStoring;
 
     /** @param onStoring sees each batch of rows, sorted */
-    ScopedKeys(NodeContext node, int ranges, Output output, Consumer<DigestRows> onStoring) {
+    ScopedKeys(Storage node, int ranges, Output output, Consumer<DigestRows> onStoring) {
         this.node = node;
         this.ranges = ranges;
         this.output = output;

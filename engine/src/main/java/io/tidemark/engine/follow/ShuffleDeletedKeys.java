@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -68,7 +69,7 @@ public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ra
         return Shuffled.class;
     }
 
-    private Slice storeHashes(DigestRows rows, NodeContext node) {
+    private Slice storeHashes(DigestRows rows, Storage node) {
         byte[] sealed = HashList.seal(
                 IntStream.range(0, rows.size()).mapToLong(rows::key).toArray(), rows.size());
         String location = output.names(node, "dealt").get();

@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Finds the files that a snapshot lists just as the table has them, and whose values may still have changed. */
-record StaleFiles(NodeContext node, TableState state) {
+record StaleFiles(Storage node, TableState state) {
     private static final int PARALLEL_READS = 8;
 
     /** The first format has no sequence numbers, so only the store can tell a file from an earlier one of its path. */

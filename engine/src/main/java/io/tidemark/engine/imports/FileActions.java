@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
@@ -45,7 +45,7 @@ final class FileActions {
     /** @param whole whether it is, or is a part of, a list of all the files that were then live */
     private record Entry(ObjectInfo object, long version, boolean whole) {}
 
-    private final NodeContext context;
+    private final Storage context;
     private final ImportPolicy policy;
     private final ForeignLog log;
 
@@ -54,7 +54,7 @@ final class FileActions {
 
     private final Map<String, Boolean> live = new HashMap<>();
 
-    FileActions(NodeContext context, ImportPolicy policy, ForeignLog log, List<String> locations) {
+    FileActions(Storage context, ImportPolicy policy, ForeignLog log, List<String> locations) {
         this.context = context;
         this.policy = policy;
         this.log = log;

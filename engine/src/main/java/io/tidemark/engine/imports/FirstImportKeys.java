@@ -4,7 +4,7 @@ import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -43,11 +43,11 @@ public final class FirstImportKeys {
 
     private record Row(int file, int position) {}
 
-    private final NodeContext context;
+    private final Storage context;
     private final List<Column> key;
     private final List<ParquetSource> files;
 
-    public FirstImportKeys(NodeContext context, Schema schema, List<ParquetSource> files) {
+    public FirstImportKeys(Storage context, Schema schema, List<ParquetSource> files) {
         this.context = context;
         this.key = schema.keyColumns();
         this.files = files;

@@ -2,7 +2,7 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.store.ForeignLog;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Keeps an import from taking a named file that the table around it does not have, or has with deleted rows. */
-public record LoggedFiles(NodeContext context, ImportPolicy policy) {
+public record LoggedFiles(Storage context, ImportPolicy policy) {
     private static final int PARALLEL_LOOKS = 128;
     private static final int PARALLEL_LOOKS_IN_FOLDERS = 8;
 

@@ -2,7 +2,7 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.Condition;
@@ -42,7 +42,7 @@ public record ReplacedValues(TableState table, TableReader reader) {
     private static final FileSet.Totals MOST_SCANNED = new FileSet.Totals(1_000, 5_000_000, 256 << 20);
 
     public void requireNoneLostByParts(List<String> parts, Collection<Column> leftOut) {
-        NodeContext node = reader.context();
+        Storage node = reader.context();
         PartLoader loader = new PartLoader(node.store(), node.scheduler(), node.parquet());
         requireNoneLost(
                 PartSeries.split(parts).stream()

@@ -2,7 +2,7 @@ package io.tidemark.engine.job;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.store.health.Standing;
 import io.tidemark.store.health.StoreHealth;
 import java.time.Duration;
@@ -17,7 +17,7 @@ public final class Quarantine {
     private final StoreHealth stores;
     private final Map<String, Long> sinceNanos = new ConcurrentHashMap<>();
 
-    public Quarantine(NodeContext node) {
+    public Quarantine(Storage node) {
         this.scheduler = node.scheduler();
         this.stores = node.store().health();
     }

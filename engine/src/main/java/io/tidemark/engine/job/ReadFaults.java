@@ -5,7 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
@@ -64,12 +64,12 @@ public final class ReadFaults {
         }
     }
 
-    private final NodeContext node;
+    private final Storage node;
     private final Map<String, Fault> proven = new ConcurrentHashMap<>();
     private final Map<String, Long> clearedAtNanos = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Inquiry> inquiry = new AtomicReference<>();
 
-    public ReadFaults(NodeContext node) {
+    public ReadFaults(Storage node) {
         this.node = node;
     }
 

@@ -2,7 +2,7 @@ package io.tidemark.engine.liveness;
 
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.run.IndexSpec;
@@ -34,7 +34,7 @@ public record Readers(
 
     private static final long AFRESH_CACHE_BYTES = 1 << 20;
 
-    public static Readers of(NodeContext context) {
+    public static Readers of(Storage context) {
         return of(context.store(), context.scheduler(), context.cache());
     }
 

@@ -7,6 +7,7 @@ import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -50,7 +51,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
         }
     }
 
-    private Fetched fetch(NodeContext node, ReadRoom room) {
+    private Fetched fetch(Storage node, ReadRoom room) {
         ParquetFiles files = node.parquet();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ParquetWriter writer = new ParquetWriter(columns, bytes);

@@ -2,7 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Fanout;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
@@ -40,7 +40,7 @@ public final class MatchFinder {
     private final TableSource source;
 
     public MatchFinder(TableReader reader) {
-        NodeContext context = reader.context();
+        Storage context = reader.context();
         this.readers = Readers.of(context);
         this.fanout = new Fanout(context.scheduler(), context.store());
         this.source = reader.source();

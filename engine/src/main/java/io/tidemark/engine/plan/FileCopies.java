@@ -2,7 +2,7 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -18,7 +18,7 @@ import org.roaringbitmap.RoaringBitmap;
  * Copies a data file's live rows with our own writer, for readers that would get wrong rows from the file itself. A copy
  * has field ids and every column, and lasts as long as some instant may have just those rows of the file.
  */
-public record FileCopies(NodeContext context, TableSource source, TableState state) {
+public record FileCopies(Storage context, TableSource source, TableState state) {
     private static final long GROUP_BYTES = 16 << 20;
 
     public record Copy(String location, long size, int rows) {}

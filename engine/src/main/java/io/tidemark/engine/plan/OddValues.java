@@ -2,7 +2,7 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the values that readers in Java order otherwise than engines do, and so skip row groups wrongly by. Statistics do
  * not show them, so columns are read.
  */
-public record OddValues(NodeContext context) {
+public record OddValues(Storage context) {
     private static final int PARALLEL_READS = 8;
     private static final int FILES_AT_A_TIME = 64;
 

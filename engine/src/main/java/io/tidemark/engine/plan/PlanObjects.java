@@ -1,7 +1,7 @@
 package io.tidemark.engine.plan;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.DataFile;
@@ -71,7 +71,7 @@ public final class PlanObjects {
     }
 
     /** Whether it is a file's copy with a row that no retained instant has. While the file keeps losing rows, only its vector tells. */
-    public static boolean isCopyOfExpiredRows(NodeContext context, TableState state, String location) {
+    public static boolean isCopyOfExpiredRows(Storage context, TableState state, String location) {
         Matcher copy = named(COPY, state, location);
         if (!copy.matches() || !(state.file(Long.parseLong(copy.group(1))) instanceof DataFile file)) {
             return false;
@@ -147,7 +147,7 @@ public final class PlanObjects {
      * Call it after writing. An erasure may have come and gone meanwhile, and would have missed these objects.
      * Returns false if it has deleted them.
      */
-    static boolean keepIfCurrent(NodeContext context, TableSource source, List<String> written) {
+    static boolean keepIfCurrent(Storage context, TableSource source, List<String> written) {
         boolean current = false;
         try {
             TableState fresh = source.fresh();

@@ -2,6 +2,7 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.key.KeyRange;
@@ -28,7 +29,7 @@ public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) i
         return new Bounds(bounds);
     }
 
-    private Map<Long, Map<Integer, KeyRange>> read(NodeContext node, long id, ParquetSource file) {
+    private Map<Long, Map<Integer, KeyRange>> read(Storage node, long id, ParquetSource file) {
         node.scheduler().betweenSteps();
         try {
             return Map.of(id, node.parquet().bounds(file, columns));

@@ -2,7 +2,7 @@ package io.tidemark.engine.receipts;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.TableState;
@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Asks a state's ledger about recent requests, as if it still held the receipts that have moved to the store. */
-public record PastRequests(NodeContext node, TableState state) {
+public record PastRequests(Storage node, TableState state) {
     private static final int PARALLEL_RUNS = 64;
 
     /** As {@link Ledger#judge}. */

@@ -3,7 +3,7 @@ package io.tidemark.engine.receipts;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.store.OwnObject;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Upload;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * directory = envelope("TMRD", 1, high:i64le*)               of each page's first digest
  * </pre>
  */
-public record RunOfReceipts(NodeContext node, ReceiptRun run) {
+public record RunOfReceipts(Storage node, ReceiptRun run) {
     private static final Envelope PAGE = new Envelope("TMRP", 1);
     private static final Envelope DIRECTORY = new Envelope("TMRD", 1);
     private static final int PAGE_KEYS = 1024;
@@ -43,7 +43,7 @@ public record RunOfReceipts(NodeContext node, ReceiptRun run) {
     private record DirectoryOf(OwnObject origin) implements CacheKey {}
 
     /** The keys must be in order. */
-    public static RunOfReceipts write(NodeContext node, String location, Stream<ReceiptKey> keys, long before) {
+    public static RunOfReceipts write(Storage node, String location, Stream<ReceiptKey> keys, long before) {
         LongStream.Builder firsts = LongStream.builder();
         long count = 0;
         try (Upload upload = node.store().upload(location)) {

@@ -2,7 +2,7 @@ package io.tidemark.engine.receipts;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.store.OwnObject;
 import io.tidemark.store.Slice;
@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * directory = envelope("TMQD", 1, high:i64le* low:i32le*)   of each page's first digest, and then of every digest
  * </pre>
  */
-record RunOfRequests(NodeContext node, ReceiptRun run) {
+record RunOfRequests(Storage node, ReceiptRun run) {
     static final String EXTENSION = "requests";
 
     private static final Envelope PAGE = new Envelope("TMQP", 1);
@@ -64,7 +64,7 @@ record RunOfRequests(NodeContext node, ReceiptRun run) {
     }
 
     /** Reads both copies back, since nothing else will have these receipts. */
-    static ReceiptRun write(NodeContext node, String location, List<Receipt> receipts, long before) {
+    static ReceiptRun write(Storage node, String location, List<Receipt> receipts, long before) {
         List<Receipt> sorted = receipts.stream()
                 .sorted(Comparator.comparing(Receipt::key, ReceiptKey.ORDER))
                 .toList();

@@ -2,7 +2,7 @@ package io.tidemark.engine.receipts;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.ReceiptKey;
 import io.tidemark.timeline.state.ReceiptRun;
@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  *
  * @param fresh asked only when a run cannot be read
  */
-public record TakenFiles(NodeContext node, TableState state, Supplier<TableState> fresh) {
+public record TakenFiles(Storage node, TableState state, Supplier<TableState> fresh) {
     private static final int PARALLEL_RUNS = 16;
 
     public List<String> untaken(List<String> files) {

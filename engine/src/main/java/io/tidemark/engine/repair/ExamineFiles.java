@@ -2,6 +2,7 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.parquet.ParquetSource;
@@ -32,7 +33,7 @@ public record ExamineFiles(List<DataFile> files, List<Column> decoded) implement
         return Findings.class;
     }
 
-    private Examination examine(NodeContext node, DataFile file) {
+    private Examination examine(Storage node, DataFile file) {
         Examination examined = Examination.of(node.store(), file.source());
         try {
             if (!decoded.isEmpty() && examined.likeness() == Examination.Likeness.SAME) {

@@ -3,6 +3,7 @@ package io.tidemark.engine.repair;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -57,7 +58,7 @@ public record SumFiles(List<DataFile> files, Output output) implements WritingTa
         return Summed.class;
     }
 
-    private FilesSummed.Sums firstSums(NodeContext node, ParquetSource source, List<Slice> written) {
+    private FilesSummed.Sums firstSums(Storage node, ParquetSource source, List<Slice> written) {
         // A tiny file costs no more than a look at it, and its digest lets a repair accept it after a restore.
         if (source.size() > ParquetFiles.WHOLE_FILE_BYTES && node.parquet().hasPageChecksums(source)) {
             return new FilesSummed.Sums(null, ParquetSource.NEEDS_NO_SUMS, source.etag());
@@ -72,7 +73,7 @@ public record SumFiles(List<DataFile> files, Output output) implements WritingTa
     }
 
     /** A file that has changed gets a name with no object, which makes each reader hold it to its digest. */
-    private FilesSummed.Sums sums(NodeContext node, ParquetSource source, List<Slice> written) {
+    private FilesSummed.Sums sums(Storage node, ParquetSource source, List<Slice> written) {
         if (node.parquet().hasPageChecksums(source)) {
             return new FilesSummed.Sums(source.digest(), ParquetSource.NEEDS_NO_SUMS, null);
         }
@@ -82,7 +83,7 @@ public record SumFiles(List<DataFile> files, Output output) implements WritingTa
         return new FilesSummed.Sums(source.digest(), location, null);
     }
 
-    private static Slice store(NodeContext node, String location, BlockSums sums) {
+    private static Slice store(Storage node, String location, BlockSums sums) {
         byte[] bytes = sums.encode();
         node.store().put(location, bytes);
         return new Slice(location, 0, bytes.length);

@@ -3,6 +3,7 @@ package io.tidemark.engine.settling;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.CacheKey;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.WritingTask;
@@ -56,7 +57,7 @@ public record ScanUnindexedKeys(
         return ShuffledRows.class;
     }
 
-    private HashFilter filter(NodeContext node) {
+    private HashFilter filter(Storage node) {
         HashFilter filter = new HashFilter(keys, KeyHash.BITS);
         node.scheduler().map(writes.objects(), PARALLEL_READS, slices -> {
             for (DigestRows some : ShuffledRows.readAll(slices, node)) {
@@ -69,7 +70,7 @@ public record ScanUnindexedKeys(
         return filter;
     }
 
-    private DataFile sift(NodeContext node, DataFile file, HashFilter filter, Found found) {
+    private DataFile sift(Storage node, DataFile file, HashFilter filter, Found found) {
         int[] rowsBefore = {0};
         node.parquet().open(file.source()).readKeys(keyColumns, batch -> {
             node.scheduler().giveWay();
@@ -89,11 +90,11 @@ public record ScanUnindexedKeys(
 
     /** The rows that passed, written whenever there are many. */
     private final class Found {
-        private final NodeContext node;
+        private final Storage node;
         private final Queue<ShuffledRows> written = new ConcurrentLinkedQueue<>();
         private DigestRows held = new DigestRows();
 
-        Found(NodeContext node) {
+        Found(Storage node) {
             this.node = node;
         }
 

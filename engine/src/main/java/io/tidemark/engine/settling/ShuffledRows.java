@@ -1,6 +1,6 @@
 package io.tidemark.engine.settling;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashRange;
@@ -21,7 +21,7 @@ public record ShuffledRows(List<List<Slice>> objects) {
         return new ShuffledRows(parts.flatMap(part -> part.objects().stream()).toList());
     }
 
-    public static ShuffledRows write(DigestRows sorted, int ranges, NodeContext node, Output output) {
+    public static ShuffledRows write(DigestRows sorted, int ranges, Storage node, Output output) {
         if (sorted.size() == 0) {
             return new ShuffledRows(List.of());
         }
@@ -40,12 +40,12 @@ public record ShuffledRows(List<List<Slice>> objects) {
         return new ShuffledRows(List.of(slices));
     }
 
-    public static DigestRows read(Slice slice, NodeContext node) {
+    public static DigestRows read(Slice slice, Storage node) {
         return DigestRows.decode(node.store().read(slice), slice.location());
     }
 
     /** The slices of one object, in one request. */
-    static List<DigestRows> readAll(List<Slice> slices, NodeContext node) {
+    static List<DigestRows> readAll(List<Slice> slices, Storage node) {
         String location = slices.getFirst().location();
         byte[] bytes = node.store().get(location);
         return slices.stream()

@@ -1,6 +1,6 @@
 package io.tidemark.engine.task;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.part.HashPrefix;
 import io.tidemark.store.Twins;
 import java.util.List;
@@ -13,7 +13,7 @@ public record Output(String prefix) {
     /** Vectors, shards of the delete log, key sets and receipts of requests. */
     private static final Set<String> WITH_TWINS = Set.of("vectors", "deaths", "keys", "requests");
 
-    public Supplier<String> names(NodeContext node, String extension) {
+    public Supplier<String> names(Storage node, String extension) {
         return () -> node.store()
                 .health()
                 .choose(
@@ -22,14 +22,14 @@ public record Output(String prefix) {
     }
 
     /** For a job's object that commits need, that has no twin, and that cannot be made again. */
-    public String nameInMainStore(NodeContext node, String extension) {
+    public String nameInMainStore(Storage node, String extension) {
         return Stream.generate(() -> anyName(node, extension))
                 .filter(name -> node.store().health().furtherStoreOf(name).isEmpty())
                 .findFirst()
                 .orElseThrow();
     }
 
-    private String anyName(NodeContext node, String extension) {
+    private String anyName(Storage node, String extension) {
         return HashPrefix.tagged(prefix + node.scheduler().uniqueName() + "." + extension);
     }
 }

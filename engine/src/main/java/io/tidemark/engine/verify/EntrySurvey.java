@@ -1,6 +1,6 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
@@ -23,7 +23,7 @@ record EntrySurvey(
         int bundles)
         implements Survey<Fingerprints> {
     @Override
-    public Fingerprints take(NodeContext node) {
+    public Fingerprints take(Storage node) {
         return take(Readers.of(node), RunFileList.read(node, roster));
     }
 

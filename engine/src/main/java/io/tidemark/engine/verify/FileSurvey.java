@@ -1,7 +1,7 @@
 package io.tidemark.engine.verify;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
@@ -42,7 +42,7 @@ record FileSurvey(
     record Found(Fingerprints fingerprints, long liveRows) {}
 
     @Override
-    public Found take(NodeContext node) {
+    public Found take(Storage node) {
         Readers readers = Readers.of(node);
         return take(readers, new Liveness(readers, keyColumns, log).afresh(), PARALLEL_FILES);
     }

@@ -1,6 +1,6 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Liveness;
@@ -26,7 +26,7 @@ record RowSurvey(List<Column> keyColumns, List<DataFile> files, long[] addresses
     private static final int PARALLEL_FILES = 8;
 
     @Override
-    public long[] take(NodeContext node) {
+    public long[] take(Storage node) {
         Readers readers = Readers.of(node);
         return take(readers, new Liveness(readers, keyColumns, log));
     }

@@ -2,7 +2,7 @@ package io.tidemark.engine.verify;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.store.Slice;
@@ -40,7 +40,7 @@ record RunFileList(List<Run> runs) {
                 .toList());
     }
 
-    static RunFileList read(NodeContext node, @Nullable Slice shared) {
+    static RunFileList read(Storage node, @Nullable Slice shared) {
         Slice slice = Objects.requireNonNull(shared);
         return node.cache()
                 .get(

@@ -2,7 +2,7 @@ package io.tidemark.engine.verify;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 
 /** A self-contained part of a verification, which any worker can take. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -13,7 +13,7 @@ import io.tidemark.engine.NodeContext;
     @JsonSubTypes.Type(RowSurvey.class)
 })
 public interface Survey<R> {
-    R take(NodeContext node);
+    R take(Storage node);
 
     Class<R> resultType();
 }

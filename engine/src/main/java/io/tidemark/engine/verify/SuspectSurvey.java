@@ -1,6 +1,6 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.run.IndexSpec;
@@ -41,7 +41,7 @@ record SuspectSurvey(
     record Page(long[] addresses, @Nullable Place next) {}
 
     @Override
-    public Page take(NodeContext node) {
+    public Page take(Storage node) {
         return take(Readers.of(node), RunFileList.read(node, roster));
     }
 

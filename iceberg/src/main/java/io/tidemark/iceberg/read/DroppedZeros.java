@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
@@ -21,7 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
  * plan changes that, so a plan is refused if Flink would drop such a row. Where the request may be another client's, the
  * plan gets a {@link FlinkStop} instead.
  */
-record DroppedZeros(NodeContext context, Dialect dialect, JsonNode request) {
+record DroppedZeros(Storage context, Dialect dialect, JsonNode request) {
     /** The planned files that may hold -0.0 in one column, and the test of whether one has it in a live row. */
     record Search<T>(List<T> files, ToLongFunction<T> rows, Predicate<T> holds) {}
 

@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -21,7 +21,7 @@ import org.apache.iceberg.types.Conversions;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a manifest's entry the bounds that its file's footer has, so that a reader can pass over the file. */
-record FooterBounds(NodeContext context, IcebergView view) {
+record FooterBounds(Storage context, IcebergView view) {
     private static final long BYTES_PER_RANGE = 160;
 
     private record Key(ParquetSource origin, List<Column> columns) implements CacheKey {}

@@ -1,7 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Iceberg readers open data files themselves and check nothing, so each file is checked before it is named to them. */
-public record HandedFiles(NodeContext context) {
+public record HandedFiles(Storage context) {
     /** The field of an export's metadata that holds, by path, the ETag under which each data file is sound. */
     public static final String ETAGS = "tidemark-etags";
 

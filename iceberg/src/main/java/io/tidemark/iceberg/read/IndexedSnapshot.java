@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
@@ -247,7 +247,7 @@ final class IndexedSnapshot {
     }
 
     /** Whoever reads a source on S3 may have no way to our folder, and the other way round. */
-    static boolean reachesOurFiles(NodeContext context, TableState state, TableMetadata metadata) {
+    static boolean reachesOurFiles(Storage context, TableState state, TableMetadata metadata) {
         return isLocal(metadata.location())
                 == isLocal(IcebergPaths.of(context.store(), state.paths().plans()));
     }

@@ -1,7 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param current that snapshot's are read at each load. A load can list thousands of others, which are read once a minute.
  */
-record ListCheck(NodeContext context, TablePaths table, MetadataFolder folder, boolean current) {
+record ListCheck(Storage context, TablePaths table, MetadataFolder folder, boolean current) {
     private static final int PARALLEL_READS = 16;
 
     private record Passed(TablePaths origin, String path, long minute) implements CacheKey {}

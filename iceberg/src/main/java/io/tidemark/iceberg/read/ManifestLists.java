@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
@@ -51,7 +51,7 @@ final class ManifestLists {
      * @param substituted see {@link Substitutes}
      */
     record Load(Audience audience, boolean deletes, List<DataFile> substituted, List<DataFile> rewritten) {
-        static Load of(NodeContext context, TableState state, Audience audience) {
+        static Load of(Storage context, TableState state, Audience audience) {
             return new Load(
                     audience,
                     mayHaveDeletes(state),
@@ -63,14 +63,14 @@ final class ManifestLists {
         }
     }
 
-    private final NodeContext context;
+    private final Storage context;
     private final CatalogTable table;
     private final Snapshot snapshot;
     private final MetadataFolder folder;
     private final Load load;
     private final boolean pastMending;
 
-    ManifestLists(NodeContext context, CatalogTable table, Snapshot snapshot, Load load) {
+    ManifestLists(Storage context, CatalogTable table, Snapshot snapshot, Load load) {
         this.context = context;
         this.table = table;
         this.snapshot = snapshot;
@@ -266,7 +266,7 @@ final class ManifestLists {
     }
 
     /** The snapshots of which some client has been given a list of all files, the latest first. Few of a busy table's have. */
-    static List<Snapshot> listedWhole(NodeContext context, CatalogTable table) {
+    static List<Snapshot> listedWhole(Storage context, CatalogTable table) {
         Set<String> endings = context.store().list(table.state().paths().iceberg(), Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(location -> location.contains(WHOLE + "-"))

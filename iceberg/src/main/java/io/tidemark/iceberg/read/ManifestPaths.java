@@ -1,7 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
@@ -40,7 +40,7 @@ import org.apache.iceberg.io.FileIO;
  * Finds the manifests of a source that list some of a table's files, so that a plan need not read the others. It tries the likely
  * ones first, stops once it has all the entries, and keeps eight bytes for each path that it has read.
  */
-record ManifestPaths(NodeContext context, TableState state, TableMetadata metadata, FileIO io) {
+record ManifestPaths(Storage context, TableState state, TableMetadata metadata, FileIO io) {
     private static final int PARALLEL_READS = 16;
     private static final double BYTES_READ_AT_ONCE = 32 << 20;
     private static final Pattern PLAIN = Pattern.compile("file://(/[\\w=-][\\w=.-]*+)++");

@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.CacheKey;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -20,7 +20,7 @@ import java.util.Optional;
  * the next table of that name, under the old columns. Such a table's plans therefore begin with a file of no rows, whose one
  * column has no field id and a name that only this table's mapping knows.
  */
-record OldHandles(NodeContext context, TableState state) {
+record OldHandles(Storage context, TableState state) {
     private static final int NO_FIELD_ID = -1;
 
     private record HadForerunner(TablePaths origin) implements CacheKey {}

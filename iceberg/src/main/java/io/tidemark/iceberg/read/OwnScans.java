@@ -3,7 +3,7 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.engine.plan.Planner;
@@ -189,7 +189,7 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
     }
 
     private List<Task> tasksOf(Files part) {
-        NodeContext context = planning.context();
+        Storage context = planning.context();
         LongFunction<JsonNode> residuals = new Residuals(
                         plannerAt(part.snapshot),
                         table.iceberg(),

@@ -1,6 +1,6 @@
 package io.tidemark.iceberg.read;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory claims that many bytes of the heap until the reply has been sent
  */
 public record Planning(
-        NodeContext context,
+        Storage context,
         Dialect dialect,
         @Nullable RowFiles rowFiles,
         EarlySettling earlySettling,

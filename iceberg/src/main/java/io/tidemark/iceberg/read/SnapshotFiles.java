@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.format.parquet.Binding;
@@ -58,7 +58,7 @@ final class SnapshotFiles {
             org.apache.iceberg.DataFile data,
             @Nullable DeleteFile deletes) {}
 
-    private final NodeContext context;
+    private final Storage context;
     private final CatalogTable table;
     private final Snapshot snapshot;
     private final MetadataFolder folder;
@@ -66,7 +66,7 @@ final class SnapshotFiles {
     private final Set<Long> copied;
 
     /** For plans, which look at each of their delete files once a minute. */
-    SnapshotFiles(NodeContext context, CatalogTable table, Snapshot snapshot, Dialect dialect, Set<Long> copied) {
+    SnapshotFiles(Storage context, CatalogTable table, Snapshot snapshot, Dialect dialect, Set<Long> copied) {
         this(
                 context,
                 table,
@@ -80,7 +80,7 @@ final class SnapshotFiles {
 
     /** @param copied the ids of the files in whose place the client gets a copy of their live rows */
     SnapshotFiles(
-            NodeContext context,
+            Storage context,
             CatalogTable table,
             Snapshot snapshot,
             MetadataFolder folder,
@@ -94,7 +94,7 @@ final class SnapshotFiles {
         this.copied = copied;
     }
 
-    static MetadataFolder folderOf(NodeContext context, CatalogTable table, long snapshotMillis) {
+    static MetadataFolder folderOf(Storage context, CatalogTable table, long snapshotMillis) {
         return new MetadataFolder(
                 context.store(), context.cache(), table.state().paths().iceberg(snapshotMillis), table.iceberg());
     }

@@ -2,7 +2,7 @@ package io.tidemark.iceberg.read;
 
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.part.TablePaths;
@@ -46,8 +46,7 @@ import org.jspecify.annotations.Nullable;
  * Plans a scan of a source with Iceberg's evaluators but not its planner, which decodes each manifest anew and passes over
  * whatever a writer has counted as empty.
  */
-record SourceManifests(
-        NodeContext context, TableState follower, TableMetadata metadata, StoreFileIO io, TableScan scan) {
+record SourceManifests(Storage context, TableState follower, TableMetadata metadata, StoreFileIO io, TableScan scan) {
     private static final int PARALLEL_READS = 16;
     private static final int BYTES_PER_FILE = 800;
     private static final int BYTES_PER_COLUMN = 300;

@@ -1,6 +1,6 @@
 package io.tidemark.iceberg.read;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.plan.OddValues;
 import io.tidemark.format.parquet.ParquetSource;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * them, so they are few. Beyond that it is refused what it would misread through us, and keeps the faults that it has on any
  * table.
  */
-record Substitutes(NodeContext context, TableState state) {
+record Substitutes(Storage context, TableState state) {
     private static final int MOST_FILES = 256;
     private static final long MOST_BYTES = 64 << 20;
 

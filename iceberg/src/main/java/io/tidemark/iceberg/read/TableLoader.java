@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -35,10 +35,10 @@ public final class TableLoader {
     /** @param place gives any other metadata of the same snapshots a location */
     public record Loaded(TableHeader table, String location, JsonNode metadata, Function<JsonNode, String> place) {}
 
-    private final NodeContext context;
+    private final Storage context;
     private final SharedLoads shared;
 
-    public TableLoader(NodeContext context) {
+    public TableLoader(Storage context) {
         this.context = context;
         this.shared = new SharedLoads(context.scheduler());
     }

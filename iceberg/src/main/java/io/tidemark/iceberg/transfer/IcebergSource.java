@@ -3,7 +3,7 @@ package io.tidemark.iceberg.transfer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.footer.FileField;
@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the current snapshot of an Iceberg table. Its history, partitioning and properties stay behind. */
 final class IcebergSource {
-    private final NodeContext context;
+    private final Storage context;
     private final ImportPolicy policy;
     private final StoreFileIO io;
 
-    IcebergSource(NodeContext context, ImportPolicy policy) {
+    IcebergSource(Storage context, ImportPolicy policy) {
         this.context = context;
         this.policy = policy;
         this.io = new StoreFileIO(context.store(), path -> policy.check(IcebergPaths.toUri(path)));

@@ -1,6 +1,6 @@
 package io.tidemark.iceberg.write;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.store.ObjectInfo;
 import java.time.Duration;
@@ -13,7 +13,7 @@ import java.util.Optional;
  *
  * <pre>catalog/@challenged/NAME/MILLIS   a client that returns cookies dropped the name, so until then a creation needs one too</pre>
  */
-public record Challenges(NodeContext context, Cookies cookies, Caller caller) implements Caller {
+public record Challenges(Storage context, Cookies cookies, Caller caller) implements Caller {
     private static final String FOLDER = "catalog/@challenged/";
     private static final Duration KEPT = Duration.ofDays(1);
 

@@ -3,7 +3,7 @@ package io.tidemark.iceberg.write;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.Lookahead;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -71,7 +71,7 @@ final class KeyDeletes {
         }
     }
 
-    private final NodeContext context;
+    private final Storage context;
     private final ParquetFiles parquet;
     private final TableSpec table;
     private final ClientFiles files;
@@ -80,7 +80,7 @@ final class KeyDeletes {
     private final Map<ByteBuffer, Object[]> endingDeleted = new HashMap<>();
     private long heldBytes;
 
-    KeyDeletes(NodeContext context, TableSpec table, ClientFiles files) {
+    KeyDeletes(Storage context, TableSpec table, ClientFiles files) {
         this.context = context;
         this.parquet = context.parquet();
         this.table = table;

@@ -2,7 +2,7 @@ package io.tidemark.iceberg.write;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.GeoNotes;
 import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -26,7 +26,7 @@ import org.apache.iceberg.TableProperties;
  *
  * @param deletesAfter503 the client does that after a common error, and not only after a rare one
  */
-record OwnCopies(NodeContext context, TableHeader table, boolean deletesAfter503) {
+record OwnCopies(Storage context, TableHeader table, boolean deletesAfter503) {
     private static final int PARALLEL_COPIES = 8;
     private static final int LONGEST_NAME = 100;
     private static final int READ_BYTES = 4 << 20;

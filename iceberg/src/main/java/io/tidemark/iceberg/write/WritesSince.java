@@ -3,7 +3,7 @@ package io.tidemark.iceberg.write;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
@@ -49,7 +49,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     }
 
     /** An append replaces the rows of its keys, and its statement may have chosen those keys because it found no such rows. */
-    void requireNoKeyOf(List<ParquetSource> own, NodeContext context) {
+    void requireNoKeyOf(List<ParquetSource> own, Storage context) {
         if (table.snapshots().isEmpty()) {
             return;
         }
@@ -74,7 +74,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     }
 
     /** By hashes, since a chance match only makes the client run its statement again. */
-    private boolean shareAKey(List<ParquetSource> few, List<ParquetSource> many, NodeContext context) {
+    private boolean shareAKey(List<ParquetSource> few, List<ParquetSource> many, Storage context) {
         long[] held = new long[(int) rowsOf(few)];
         AtomicInteger filled = new AtomicInteger();
         readHashes(
@@ -89,7 +89,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
         return shared.get();
     }
 
-    private void readHashes(List<ParquetSource> files, NodeContext context, Consumer<long[]> batches) {
+    private void readHashes(List<ParquetSource> files, Storage context, Consumer<long[]> batches) {
         context.scheduler().map(files, PARALLEL_READS, file -> {
             context.parquet()
                     .open(file)

@@ -2,7 +2,7 @@ package io.tidemark.node.access;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.node.plan.SourceId;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Says which files a caller may have Tidemark read: those in the allowed places that belong to no table which is hidden from it. */
-public record FileAccess(NodeContext context, Server server, ImportPolicy allowed) {
+public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
     private static final Logger LOG = LoggerFactory.getLogger(FileAccess.class);
 
     /** Each must be loaded to tell whether it has a file. */

@@ -35,8 +35,10 @@ record DeleteRoutes(Server server) {
         if (target.seen() == null) {
             server.refuseLateCopy(target.table(), command.deletion().claim().requestId());
         }
-        long reply = target.execute(command);
-        return reply < 0 ? Map.of("instant", -reply, "repeated", true) : Map.of("instant", reply);
+        DeleteWhere.Done done = target.execute(command);
+        return done.repeated()
+                ? Map.of("instant", done.instant(), "repeated", true)
+                : Map.of("instant", done.instant());
     }
 
     /** It is what a script sends when its variable is unset. */

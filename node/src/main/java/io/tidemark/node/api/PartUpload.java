@@ -4,7 +4,7 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Lookahead;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
@@ -51,7 +51,7 @@ final class PartUpload implements Allowance {
 
     /** Returns the token. */
     String write(
-            NodeContext node, Spool spool, TableState state, Consumer<Map<String, String>> onDurations, PartKind kind) {
+            Storage node, Spool spool, TableState state, Consumer<Map<String, String>> onDurations, PartKind kind) {
         TableSpec table = state.spec();
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");

@@ -3,7 +3,7 @@ package io.tidemark.node.plan;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.ObjectInfo;
@@ -33,13 +33,13 @@ public final class SourceDirectory {
     private static final byte[] EMPTY = new Envelope("TMSD", 1).seal(new byte[0]);
     private static final Duration GAP_OF_MENDING = Duration.ofMinutes(10);
 
-    private final NodeContext context;
+    private final Storage context;
     private final Server server;
     private final ImportPolicy allowed;
     private @Nullable CompletableFuture<?> mending;
     private long mendedNanos;
 
-    public SourceDirectory(NodeContext context, Server server, ImportPolicy allowed) {
+    public SourceDirectory(Storage context, Server server, ImportPolicy allowed) {
         this.context = context;
         this.server = server;
         this.allowed = allowed;

@@ -10,6 +10,7 @@ import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DeleteWhere;
+import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.lookup.Count;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -153,22 +154,30 @@ public final class Client {
         } else if (command instanceof Clean clean && clean.retainSeconds() instanceof Long seconds) {
             oracle.allowRetention(seconds);
         }
-        long instant = ask(
+        long instant = send(command);
+        oracle.acknowledge(instant);
+        return instant;
+    }
+
+    private <R> R send(SequencerRequest<R> command) {
+        return ask(
                 command.getClass().getSimpleName(),
                 (server, host) -> isOfMainTable()
                         ? server.execute(Cluster.TABLE, command)
                         : server.execute(oracle.state(), command));
-        oracle.acknowledge(instant);
-        return instant;
     }
 
     /** Returns the index's id. */
     /** @param condition its index is the name of a column */
     public long deleteWhere(String requestId, Question condition) {
         oracle.expectDeletion(requestId, condition);
-        long instant = execute(DeleteWhere.of(table(), requestId, condition.index(), _ -> condition.condition()));
-        oracle.judgeDeleted(requestId, instant);
-        return instant;
+        DeleteWhere.Done done = send(DeleteWhere.of(table(), requestId, condition.index(), _ -> condition.condition()));
+        if (done.repeated()) {
+            throw new AssertionError("Deletion " + requestId + " was taken for another condition's");
+        }
+        oracle.acknowledge(done.instant());
+        oracle.judgeDeleted(requestId, done.instant());
+        return done.instant();
     }
 
     public long plan(String name, List<String> columns, @Nullable Layout layout, long rowsPerSecond) {

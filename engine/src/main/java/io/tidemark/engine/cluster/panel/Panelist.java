@@ -3,7 +3,7 @@ package io.tidemark.engine.cluster.panel;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.timeline.log.Smile;
@@ -23,7 +23,7 @@ public final class Panelist implements AutoCloseable {
     private String life;
     private long sealedThrough;
 
-    public Panelist(NodeContext node) {
+    public Panelist(Storage node) {
         scheduler = node.scheduler();
         lifetime = new Lifetime(scheduler);
         lease = new SeatLease(new PanelRecords(node.store(), scheduler), scheduler, lifetime, this::seal);

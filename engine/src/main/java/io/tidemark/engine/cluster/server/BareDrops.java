@@ -2,7 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  *
  * <pre>catalog/@bare/NAME = ID:MILLIS   such a client made this table, and was last asked to repeat its drop at that time</pre>
  */
-public record BareDrops(NodeContext node) {
+public record BareDrops(Storage node) {
     private static final String FOLDER = "catalog/@bare/";
     private static final Duration LATEST_COPY = Duration.ofHours(1);
     private static final Duration LATEST_REPEAT = Duration.ofSeconds(30);

@@ -2,7 +2,7 @@ package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.command.Alteration;
 import io.tidemark.engine.command.CommitCopies;
 import io.tidemark.engine.command.CountRejections;
@@ -23,7 +23,7 @@ final class CommandAttempts<R> {
     }
 
     private final SequencerRequest<R> command;
-    private final NodeContext node;
+    private final Storage node;
     private final Timeline timeline;
     private final Caller caller;
     private final long sentAt;
@@ -35,7 +35,7 @@ final class CommandAttempts<R> {
 
     /** @param atArrival null if the server has not looked yet */
     CommandAttempts(
-            NodeContext node,
+            Storage node,
             SequencerRequest<R> command,
             @Nullable TableState atArrival,
             Timeline timeline,

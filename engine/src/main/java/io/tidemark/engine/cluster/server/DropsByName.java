@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.DroppedTableObjects;
 import io.tidemark.engine.cleanup.KeptDrops;
 import io.tidemark.engine.lookup.TableReader;
@@ -28,12 +28,12 @@ public final class DropsByName {
     }
 
     /** Deletes what a dropped table has on the store, unless its rows are still kept. */
-    static void deleteUnlessKept(NodeContext node, Timeline dropped) {
+    static void deleteUnlessKept(Storage node, Timeline dropped) {
         deleteUnlessKept(node, dropped, () -> Duration.ZERO);
     }
 
     /** Returns whether it has. */
-    static boolean deleteUnlessKept(NodeContext node, Timeline dropped, Supplier<Duration> keptFor) {
+    static boolean deleteUnlessKept(Storage node, Timeline dropped, Supplier<Duration> keptFor) {
         TableState state = dropped.known().state();
         new ForerunnerRequests(node).save(state);
         boolean released = new KeptDrops(node.store()).release(state, keptFor);

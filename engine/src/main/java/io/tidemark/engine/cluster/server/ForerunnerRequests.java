@@ -4,7 +4,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
@@ -29,7 +29,7 @@ import org.pcollections.TreePMap;
  * <pre>catalog/@requests/NAME/ID-INSTANT-MILLIS = envelope("TMFR", 1, smile(ledger)), kept at least until that time
  * catalog/@requests/NAME/ID-DIGEST.verdict-MILLIS = envelope("TMFV", 1, 1 if the table of this id lets that request in, else 0)</pre>
  */
-record ForerunnerRequests(NodeContext node) {
+record ForerunnerRequests(Storage node) {
     private static final String FOLDER = "catalog/@requests/";
     private static final Envelope FORMAT = new Envelope("TMFR", 1);
     private static final Envelope VERDICT_FORMAT = new Envelope("TMFV", 1);

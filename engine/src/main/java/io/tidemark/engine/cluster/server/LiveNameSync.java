@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
@@ -14,12 +14,12 @@ import java.util.List;
 final class LiveNameSync {
     private static final int PARALLEL_LOADS = 8;
 
-    private final NodeContext node;
+    private final Storage node;
     private final Catalog catalog;
     private final LiveNames names;
     private volatile boolean complete;
 
-    LiveNameSync(NodeContext node) {
+    LiveNameSync(Storage node) {
         this.node = node;
         this.catalog = new Catalog(node.store());
         this.names = new LiveNames(node.store());

@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.Timeline;
@@ -25,7 +25,7 @@ final class LostEntries {
     private record Listing(List<LiveNames.Entry> entries, long nanos) {}
 
     private final Host host;
-    private final NodeContext node;
+    private final Storage node;
     private volatile @Nullable Listing last;
     private volatile long nextAgendaCheckNanos;
 

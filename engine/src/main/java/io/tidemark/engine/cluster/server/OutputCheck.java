@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.cluster.rpc.Message;
@@ -26,7 +26,7 @@ final class OutputCheck {
      * Turns a report of outputs that are not whole into a failure, so that the task is run again, by another worker if
      * there is one. Throws if the store does not answer, and the worker then repeats its report.
      */
-    static Message.Report at(Message.Report report, TaskBoard board, NodeContext node) {
+    static Message.Report at(Message.Report report, TaskBoard board, Storage node) {
         if (report.result().failure() != null || !(board.taskOf(report) instanceof WritingTask<?> task)) {
             return report;
         }

@@ -272,7 +272,9 @@ class StoredTableTest {
         }
 
         long deletion = server.execute(
-                TABLE, DeleteWhere.of(server.table(TABLE), "deletion", "id", _ -> Condition.equalTo(DELETED_ID)));
+                        TABLE,
+                        DeleteWhere.of(server.table(TABLE), "deletion", "id", _ -> Condition.equalTo(DELETED_ID)))
+                .instant();
         facts.setProperty("deletion", Long.toString(deletion));
         await().until(() -> server.table(TABLE).files().everyPage().findAny().isPresent());
         facts.setProperty("ids", snapshotIds().toString());
