@@ -36,6 +36,10 @@ My first version missed that the first search may find only an old version of th
 I first meant to let upkeep call such an object damaged after 10 s, as it does a bad sector, because all the handling of damage would then apply. But repair would have advised giving the file up.
 So `away` is a kind of fault that never becomes damage, and jobs ask for a store's standing. An object is missing from a data store only if that still has its claim, and a second read agrees. A MinIO that came up with a blank disk would else have "lost" everything.
 
+Writes were not doubted. When an address was switched to a second MinIO with an empty bucket, commits went there until the next ping, and were missing once the first was back.
+The lease did not stop them: finding no owner's record, it wrote a new one. It now asks for the claim first, so no node writes there for more than the lease's 4 s, also a worker that sends no pings.
+A store that changes disks with less of a pause than that still takes writes (`known-bugs/stores/03`). Asking for the claim after each put would end that, at one more round trip for each upload. That was not built.
+
 A refused connection takes 0.4 s of retries and a frozen store two minutes. `Presence` asks for the claim while requests wait, and then fails them at once. It counts ticks and not time, so a paused process blames no store.
 Only a server's small reads are abandoned when they hang, since they have buffers of their own. A larger read, or a worker's, that was already under way waits out its retries.
 

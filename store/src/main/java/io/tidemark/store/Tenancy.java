@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.OwnerRecords.Owner;
 import io.tidemark.store.StorePlace.Sighting;
+import io.tidemark.store.health.WatchedStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +78,10 @@ final class Tenancy {
                     .isPresent()) {
                 lease = new Lease(owner, newest, startNanos);
                 return;
+            }
+            if (listed.isEmpty()) {
+                // What went to a blank disk would be missing once the right one is back.
+                WatchedStore.requireClaim(further.store());
             }
             // That turns a bid down, or makes up for records that a restore took away.
             records.append(listed, repeated(owner));

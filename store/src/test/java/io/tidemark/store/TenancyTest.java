@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -180,6 +181,27 @@ class TenancyTest {
         running.renew();
         duringABid = () -> {};
         tenancyOn("first machine, rebooted", main).require();
+    }
+
+    @Test
+    void anIdleNodeWritesNothingToABucketThatHasComeUpBlank() {
+        URI data = StoreConfig.address("s3://data/?endpoint=http://stores.invalid");
+        URI main = StoreConfig.address("s3://main/?endpoint=http://stores.invalid");
+        ObjectStore bucket = new MemoryStore();
+        Map<URI, ObjectStore> stores = Map.of(main, new MemoryStore(), data, bucket);
+        StoreConfig layout = Stores.establish(new StoreConfig(main, null, List.of(data)), stores::get, clock);
+        Tenancies idle = new Tenancies(layout, stores::get, address -> {}, clock);
+        idle.acquire(address -> true);
+        idle.guarded(data).put(FILE, new byte[1]);
+
+        bucket.delete(bucket.list("", Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList());
+        clock.sleep(Duration.ofSeconds(5));
+
+        assertFails(
+                ErrorCode.UNAVAILABLE, "wrong disk", () -> idle.guarded(data).put(FILE, new byte[1]));
+        assertThat(bucket.list("", 1)).isEmpty();
     }
 
     @Test

@@ -54,7 +54,7 @@ public final class WatchedStore extends ForwardingStore {
         this.logPuts = new Outstanding(scheduler);
         this.listings = new Outstanding(scheduler);
         this.unpassedCheck = check;
-        this.presence = check == null ? null : new Presence(scheduler, claimed(this::requireClaim));
+        this.presence = check == null ? null : new Presence(scheduler, claimed(() -> requireClaim(inner)));
     }
 
     public void retire() {
@@ -216,17 +216,18 @@ public final class WatchedStore extends ForwardingStore {
                     } catch (MissingObjectException doubted) {
                         // The second read throws it again.
                     }
-                    requireClaim();
+                    requireClaim(inner);
                     return read.get();
                 };
     }
 
-    private ObjectInfo requireClaim() {
-        return inner.stat(CLAIM)
+    public static ObjectInfo requireClaim(ObjectStore store) {
+        return store.stat(CLAIM)
                 .orElseThrow(() -> new StoreFault(
                         StoreFault.Kind.AWAY,
                         null,
-                        "The store " + uriOf("") + " lacks its " + CLAIM + ", so it was emptied or has the wrong disk",
+                        "The store " + store.uriOf("") + " lacks its " + CLAIM
+                                + ", so it was emptied or has the wrong disk",
                         null));
     }
 
