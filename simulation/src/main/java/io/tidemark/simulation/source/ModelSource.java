@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,9 +178,35 @@ public final class ModelSource {
 
     void expireAllBut(int newest) {
         List<Version> kept = ancestry().stream().limit(newest).toList();
-        retained.values().stream().flatMap(Version::objects).forEach(deleted::add);
-        kept.stream().flatMap(Version::objects).forEach(deleted::remove);
+        delete(retained.values().stream().flatMap(Version::objects), kept);
         retained.values().retainAll(kept);
+    }
+
+    /** Delta's log goes on listing the versions whose files it has deleted. */
+    void vacuumAllBut(int newest) {
+        delete(
+                everCommitted.values().stream().flatMap(Version::files).map(SourceFile::location),
+                ancestry().stream().limit(newest).toList());
+    }
+
+    /** Delta forgets versions, and leaves their files. */
+    void cleanLogOfAllBut(int newest) {
+        List<Version> kept = ancestry().stream().limit(newest).toList();
+        delete(retained.values().stream().map(version -> version.snapshot.listing()), kept);
+        retained.values().retainAll(kept);
+    }
+
+    boolean hasFilesOf(Version version) {
+        return version.files().map(SourceFile::location).noneMatch(deleted::contains);
+    }
+
+    List<SourceFile> filesOf(long snapshotId) {
+        return Objects.requireNonNull(everCommitted.get(snapshotId)).files().toList();
+    }
+
+    private void delete(Stream<String> locations, List<Version> kept) {
+        Set<String> needed = kept.stream().flatMap(Version::objects).collect(Collectors.toSet());
+        locations.filter(location -> !needed.contains(location)).forEach(deleted::add);
     }
 
     SourceHead look() {
@@ -222,11 +249,14 @@ public final class ModelSource {
 
         @Override
         public Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
+            // After a hole in its log, Delta's head offers only the latest version.
             return Optional.of(log.stream()
                             .filter(entry -> entry.snapshotId() > followed.id())
                             .flatMap(entry -> find(entry.snapshotId()).stream())
                             .toList())
-                    .filter(_ -> delta);
+                    .filter(_ -> delta)
+                    .map(later ->
+                            later.isEmpty() || later.getFirst().parentId() == followed.id() ? later : List.of(current));
         }
 
         @Override

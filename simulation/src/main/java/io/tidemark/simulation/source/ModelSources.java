@@ -67,7 +67,8 @@ public record ModelSources(ModelSource source, Scheduler process, Dice dice) imp
         return new SourceReader() {
             @Override
             public Optional<Difference> changes(SourceSnapshot from, SourceSnapshot to, int most) {
-                List<SourceFile> before = filesAt(from.listing());
+                // A Delta commit can be followed though the one before has been cleaned away.
+                List<SourceFile> before = source.isDelta() ? source.filesOf(from.id()) : filesAt(from.listing());
                 List<SourceFile> after = filesAt(to.listing());
                 List<SourceFile> added = Difference.minus(after, before, SourceFile::key);
                 if (source.isDelta()) {

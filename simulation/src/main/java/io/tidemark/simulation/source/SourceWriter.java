@@ -59,15 +59,21 @@ public final class SourceWriter {
         sequence++;
         switch (data.isEmpty()
                 ? 0
-                : source.isDelta() ? dice.among(0, 0, 0, 7, 7, 7, 8, 11, 12, 13) : dice.nextInt(14)) {
+                : source.isDelta()
+                        ? dice.among(0, 0, 0, 0, 7, 7, 7, 8, 11, 11, 12, 13, 14, 14, 15, 16, 17)
+                        : dice.nextInt(14)) {
             case 0, 1, 2 -> write(false);
             case 3, 4, 5 -> write(true);
             case 6 -> deletePositions(data);
-            case 7 -> replaceVector(dice.oneOf(data));
+            case 7 -> replaceVectors(List.of(dice.oneOf(data)), List.of());
             case 8 -> copyOnWrite(dice.oneOf(data));
             case 9, 10 -> rewrite(dice.oneOf(data));
             case 11 -> goBackTo(dice.oneOf(source.ancestry().stream().limit(4).toList()));
             case 12 -> commit(List.of(), List.of(data.getFirst()), liveIn(data.getFirst()), List.of());
+            case 14 -> replaceVectors(someOf(data), newRows.get());
+            case 15 -> optimize(someOf(data));
+            case 16 -> source.vacuumAllBut(dice.among(1, 3));
+            case 17 -> source.cleanLogOfAllBut(dice.among(1, 3));
             default -> source.expireAllBut(dice.among(1, 1, 3));
         }
         world.note(() -> "the source is at " + source.current().snapshot());
@@ -114,10 +120,13 @@ public final class SourceWriter {
         source.passOffAs(old);
     }
 
-    /** Delta's restore is a new version. */
+    /** Delta's restore is a new version, and is refused once a vacuum has taken a file. */
     private void goBackTo(Version old) {
         if (!source.isDelta()) {
             source.makeCurrent(old);
+            return;
+        }
+        if (!source.hasFilesOf(old)) {
             return;
         }
         sequence++;
@@ -176,24 +185,52 @@ public final class SourceWriter {
         commit(List.of(positionFile(positions, partition, null)), List.of(), gone, List.of());
     }
 
-    private void replaceVector(SourceFile file) {
-        List<SourceFile> old = source.current()
-                .files()
-                .filter(deletes -> file.location().equals(deletes.referenced()))
-                .toList();
-        int position = dice.nextInt(rowsOf(file).size());
-        List<Integer> positions = Stream.concat(
-                        Stream.of(position),
-                        old.stream()
-                                .flatMap(deletes ->
-                                        Objects.requireNonNull(positionsByFile.get(deletes.location()))
-                                                .values()
-                                                .stream())
-                                .flatMap(List::stream))
-                .toList();
-        SourceFile vector = positionFile(
-                Map.of(file.location(), positions), file.provenance().partition(), file.location());
-        commit(List.of(vector), old, List.<Object[]>of(rowsOf(file).get(position)), List.of());
+    /** With new rows, it is Delta's merge. */
+    private void replaceVectors(List<SourceFile> files, List<Object[]> rows) {
+        List<SourceFile> added = dataFiles(rows);
+        List<SourceFile> removed = new ArrayList<>();
+        List<Object[]> gone = new ArrayList<>();
+        for (SourceFile file : files) {
+            List<SourceFile> old = source.current()
+                    .files()
+                    .filter(deletes -> file.location().equals(deletes.referenced()))
+                    .toList();
+            int position = dice.nextInt(rowsOf(file).size());
+            List<Integer> positions = Stream.concat(
+                            Stream.of(position),
+                            old.stream()
+                                    .flatMap(deletes ->
+                                            Objects.requireNonNull(positionsByFile.get(deletes.location()))
+                                                    .values()
+                                                    .stream())
+                                    .flatMap(List::stream))
+                    .toList();
+            SourceFile vector = positionFile(
+                    Map.of(file.location(), positions), file.provenance().partition(), file.location());
+            added.add(vector);
+            removed.addAll(old);
+            gone.add(rowsOf(file).get(position));
+        }
+        commit(added, removed, gone, rows);
+    }
+
+    private void optimize(List<SourceFile> files) {
+        commit(dataFiles(files.stream().flatMap(file -> liveIn(file).stream()).toList()), files, List.of(), List.of());
+    }
+
+    private List<SourceFile> someOf(List<SourceFile> data) {
+        return Stream.generate(() -> dice.oneOf(data)).limit(3).distinct().toList();
+    }
+
+    private List<SourceFile> dataFiles(List<Object[]> rows) {
+        return byPartition(rows).values().stream()
+                .map(own -> dataFile(own, sequence))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /** Delta has no sequence numbers. */
+    private Provenance provenance(long itsSequence, String partition) {
+        return new Provenance(source.isDelta() ? 0 : itsSequence, partition);
     }
 
     private void copyOnWrite(SourceFile file) {
@@ -282,7 +319,7 @@ public final class SourceWriter {
                 location,
                 0,
                 dice.chance(0.1) ? dice.among(0, 1000) : rows.size(),
-                new Provenance(itsSequence, partitionOf(rows.getFirst())),
+                provenance(itsSequence, partitionOf(rows.getFirst())),
                 Map.of(),
                 null);
     }
@@ -295,7 +332,7 @@ public final class SourceWriter {
                 location,
                 0,
                 positions.values().stream().flatMap(List::stream).distinct().count(),
-                new Provenance(sequence, partition),
+                provenance(sequence, partition),
                 Map.of(),
                 new SourceFile.Deletes(List.of(), false, referenced, null));
     }

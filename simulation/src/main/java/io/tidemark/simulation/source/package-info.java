@@ -1,2 +1,2 @@
-/** An Iceberg table for the cluster to follow, whose rows are known without applying any delete file. */
+/** An Iceberg or Delta table for the cluster to follow, whose rows are known without applying any delete file. */
 package io.tidemark.simulation.source;
