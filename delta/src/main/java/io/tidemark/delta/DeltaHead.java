@@ -137,6 +137,18 @@ final class DeltaHead implements SourceHead {
     }
 
     @Override
+    public String planCensus(SourceSnapshot snapshot) {
+        TableFolder table = log.table();
+        return table.reading(() -> DeltaJson.text(CensusPlan.of(table, Commit.Mark.parse(snapshot.listing()))));
+    }
+
+    /** Without the commit's time, which differs between servers if its writer gave none. */
+    @Override
+    public String mark() {
+        return SourceHead.digest(List.of(uuid(), current().listing(), schema(), unreadable(), layout(true)));
+    }
+
+    @Override
     public boolean has(long version) {
         if (version >= commits.getFirst().version()) {
             return version <= commits.getLast().version();

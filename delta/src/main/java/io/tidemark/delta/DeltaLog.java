@@ -23,7 +23,8 @@ final class DeltaLog {
     /** After more than this, a checkpoint is the shorter way to the latest version. */
     private static final int MOST_NEW_COMMITS = 1_000;
 
-    private static final int PROBES_AT_ONCE = 16;
+    private static final int PROBES_AT_ONCE = 32;
+    private static final int FIRST_PAGE = 32;
 
     /** @param commits the last few, with no gap */
     record Latest(List<Commit> commits, Protocol protocol, Commit.Metadata metadata, DeltaSchema columns) {
@@ -94,8 +95,7 @@ final class DeltaLog {
         Kernel kernel = new Kernel(table);
         LogSegment segment = kernel.segment(Optional.empty());
         // Its tag is taken first, so that the next look notices a table that takes this one's place meanwhile.
-        ObjectInfo last = stat(segment.getVersion())
-                .orElseThrow(() -> new MissingObjectException(table.commit(segment.getVersion())));
+        ObjectInfo last = kernel.log().describe(table.commit(segment.getVersion()));
         Stream<ObjectInfo> earlier = segment.getDeltas().stream()
                 .map(file -> new ObjectInfo(file.getPath(), file.getSize(), ""))
                 .filter(file -> Commit.versionOf(file) < segment.getVersion());
@@ -134,18 +134,27 @@ final class DeltaLog {
     private Latest advance(Latest before) {
         Commit last = before.commits.getLast();
         CompletableFuture<Long> checkpoint = table.scheduler().fork(this::hintedCheckpoint);
-        List<ObjectInfo> files = files(last.version(), last.version() + MOST_NEW_COMMITS);
-        if (files.isEmpty()
-                || table.scheduler().await(checkpoint) > Commit.versionOf(files.getLast())
-                || files.size() > MOST_NEW_COMMITS
-                || Commit.versionOf(files.getFirst()) != last.version()
-                || !files.getFirst().etag().equals(last.etag())) {
+        boolean folder = Locations.isFileUri(table.place());
+        long furthest = last.version() + MOST_NEW_COMMITS;
+        List<ObjectInfo> files = folder ? probeAfter(last.version(), furthest) : files(last.version(), furthest);
+        List<ObjectInfo> later = files.stream()
+                .filter(file -> Commit.versionOf(file) > last.version())
+                .toList();
+        if (later.size() >= MOST_NEW_COMMITS) {
             return load();
         }
-        if (files.size() == 1) {
+        CompletableFuture<List<Commit>> reading = table.scheduler().fork(() -> read(later));
+        boolean goesOn = (folder ? stat(last.version()) : files.stream().findFirst())
+                .filter(file ->
+                        Commit.versionOf(file) == last.version() && file.etag().equals(last.etag()))
+                .isPresent();
+        if (!goesOn || table.scheduler().await(checkpoint) > last.version() + later.size()) {
+            return load();
+        }
+        if (later.isEmpty()) {
             return before;
         }
-        List<Commit> fresh = read(files.subList(1, files.size()));
+        List<Commit> fresh = table.scheduler().await(reading);
         return after(before.protocol, before.metadata, fresh)
                 .with(Stream.concat(before.commits.stream(), fresh.stream()).toList());
     }
@@ -171,15 +180,7 @@ final class DeltaLog {
     /** Consecutive commits between two versions. A bucket tells in one request, while a local folder would be listed whole. */
     private List<ObjectInfo> files(long first, long last) {
         if (Locations.isFileUri(table.place())) {
-            List<ObjectInfo> later = new ArrayList<>();
-            for (long asked = first; asked < last && asked == first + later.size(); ) {
-                long next = asked + 1;
-                asked = Math.min(last, next + (later.size() < 2 ? 0 : PROBES_AT_ONCE));
-                table.readAll(LongStream.rangeClosed(next, asked).boxed().toList(), this::stat).stream()
-                        .takeWhile(Optional::isPresent)
-                        .map(Optional::get)
-                        .forEach(later::add);
-            }
+            List<ObjectInfo> later = probeAfter(first, last);
             return Stream.concat(stat(first).stream(), later.stream()).toList();
         }
         List<ObjectInfo> files = listedFrom(first)
@@ -190,12 +191,26 @@ final class DeltaLog {
                 : List.of();
     }
 
+    /** It asks for two at first, since a look mostly finds one new commit or none. */
+    private List<ObjectInfo> probeAfter(long version, long last) {
+        List<ObjectInfo> later = new ArrayList<>();
+        for (long asked = version; asked < last && asked == version + later.size(); ) {
+            long next = asked + 1;
+            asked = Math.min(last, asked + (later.isEmpty() ? 2 : PROBES_AT_ONCE));
+            table.readAll(LongStream.rangeClosed(next, asked).boxed().toList(), this::stat).stream()
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::get)
+                    .forEach(later::add);
+        }
+        return later;
+    }
+
     private Optional<ObjectInfo> stat(long version) {
         return table.store().stat(table.commit(version));
     }
 
     private Stream<ObjectInfo> listedFrom(long version) {
-        return table.logFrom(TableFolder.nameOf(FileNames.deltaFile(TableFolder.LOG, version)))
+        return table.logFrom(TableFolder.nameOf(FileNames.deltaFile(TableFolder.LOG, version)), FIRST_PAGE)
                 .filter(file -> TableFolder.nameOf(file.location()).matches("[0-9]{20}\\.json"));
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -69,7 +70,7 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
         return files;
     }
 
-    /** By Kernel's replay of the log. Shares go by path, since each may find another checkpoint. */
+    /** By Kernel's replay of the log. Shares divide a planned checkpoint by its rows, and all else by path. */
     @Override
     public Census census(String listing, int share, int shares) {
         Commit.Mark listed = Commit.Mark.parse(listing);
@@ -77,19 +78,27 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
         List<SourceFile> deletes = new ArrayList<>();
         Map<SourceFile, List<SourceFile>> vectors = new IdentityHashMap<>();
         return table.reading(() -> {
-            new Kernel(table).replay(listed.version(), row -> {
-                AddFile add = new AddFile(row);
-                boolean own = Math.floorMod(add.getPath().hashCode(), shares) == share;
-                if (own || (share == 0 && add.getDeletionVector().isPresent())) {
+            List<ObjectInfo> planned = DeltaJson.read(listing, CensusPlan.class).log();
+            LogListing log = planned == null ? new LogListing(table) : new LogListing(table, planned);
+            boolean byRows = planned != null && shares > 1;
+            Kernel whole = new Kernel(table, log, 0, 1);
+            (byRows ? new Kernel(table, log, share, shares) : whole).replay(listed.version(), (add, fromParquet) -> {
+                if ((byRows && fromParquet) || Math.floorMod(add.getPath().hashCode(), shares) == share) {
                     List<SourceFile> entries = actionOf(add).entries(table);
                     List<SourceFile> vector = entries.subList(1, entries.size());
                     deletes.addAll(vector);
-                    if (own) {
-                        data.add(entries.getFirst());
-                        vectors.put(entries.getFirst(), vector);
-                    }
+                    data.add(entries.getFirst());
+                    vectors.put(entries.getFirst(), vector);
                 }
             });
+            if (share == 0 && shares > 1) {
+                deletes.clear();
+                whole.replay(listed.version(), (add, _) -> {
+                    if (add.getDeletionVector().isPresent()) {
+                        deletes.add(actionOf(add).entries(table).getLast());
+                    }
+                });
+            }
             new VersionParts(table).forEachLine(listed, _ -> {});
             return new Census(data, deletes, file -> vectors.getOrDefault(file, List.of()));
         });

@@ -1,7 +1,6 @@
 package io.tidemark.delta;
 
 import io.delta.kernel.data.FilteredColumnarBatch;
-import io.delta.kernel.data.Row;
 import io.delta.kernel.defaults.engine.DefaultExpressionHandler;
 import io.delta.kernel.defaults.engine.DefaultFileSystemClient;
 import io.delta.kernel.defaults.engine.DefaultJsonHandler;
@@ -10,6 +9,7 @@ import io.delta.kernel.engine.ExpressionHandler;
 import io.delta.kernel.engine.FileSystemClient;
 import io.delta.kernel.engine.JsonHandler;
 import io.delta.kernel.engine.ParquetHandler;
+import io.delta.kernel.internal.actions.AddFile;
 import io.delta.kernel.internal.fs.Path;
 import io.delta.kernel.internal.lang.Lazy;
 import io.delta.kernel.internal.metrics.ScanMetrics;
@@ -21,14 +21,28 @@ import io.delta.kernel.internal.snapshot.SnapshotManager;
 import io.delta.kernel.internal.util.FileNames;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
+import io.tidemark.store.ObjectInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Delta Kernel on one table. Its own snapshots are not used, since they fail on one column of a type that it lacks. */
-record Kernel(TableFolder table) implements Engine {
+record Kernel(TableFolder table, LogListing log, KernelParquet parquet) implements Engine {
     private static final Path ROOT = new Path(KernelFiles.ROOT);
+
+    Kernel(TableFolder table) {
+        this(table, new LogListing(table), 0, 1);
+    }
+
+    /** It sees one share of the rows in a checkpoint's Parquet files. */
+    Kernel(TableFolder table, LogListing log, int share, int shares) {
+        this(table, log, new KernelParquet(table, log, share, shares));
+    }
+
+    ObjectInfo describe(FileStatus file) {
+        return log.describe(KernelFiles.locate(table, file.getPath()));
+    }
 
     /** The checkpoint and the commits that make up a version, or else the latest. */
     LogSegment segment(Optional<Long> version) {
@@ -53,13 +67,16 @@ record Kernel(TableFolder table) implements Engine {
         });
     }
 
-    /** Gives the action that added each of a version's files. */
-    void replay(long version, Consumer<Row> each) throws IOException {
+    /** Gives the action that added each of a version's files, and whether it is from a Parquet file. */
+    void replay(long version, BiConsumer<AddFile, Boolean> each) throws IOException {
         LogReplay replay =
                 new LogReplay(this, ROOT, new Lazy<>(() -> segment(Optional.of(version))), new Lazy<>(Optional::empty));
         try (CloseableIterator<FilteredColumnarBatch> batches = replay.getAddFilesAsColumnarBatches(
                 this, false, Optional.empty(), new ScanMetrics(), Optional.empty())) {
-            batches.forEachRemaining(batch -> batch.getRows().forEachRemaining(row -> each.accept(row.getStruct(0))));
+            batches.forEachRemaining(batch -> {
+                boolean fromParquet = KernelParquet.made(batch.getData());
+                batch.getRows().forEachRemaining(row -> each.accept(new AddFile(row.getStruct(0)), fromParquet));
+            });
         }
     }
 
@@ -70,16 +87,16 @@ record Kernel(TableFolder table) implements Engine {
 
     @Override
     public JsonHandler getJsonHandler() {
-        return new DefaultJsonHandler(new KernelFiles(table));
+        return new DefaultJsonHandler(new KernelFiles(table, log));
     }
 
     @Override
     public FileSystemClient getFileSystemClient() {
-        return new DefaultFileSystemClient(new KernelFiles(table));
+        return new DefaultFileSystemClient(new KernelFiles(table, log));
     }
 
     @Override
     public ParquetHandler getParquetHandler() {
-        return new KernelParquet(table);
+        return parquet;
     }
 }

@@ -22,12 +22,12 @@ import java.util.function.Function;
  *
  * @param open for a file of unknown size, by its path below {@link #ROOT}
  */
-record KernelFiles(TableFolder table, Function<String, ObjectStream> open) implements FileIO {
+record KernelFiles(TableFolder table, LogListing listing, Function<String, ObjectStream> open) implements FileIO {
     /** Kernel knows every table by this path, so it never spells one of ours. */
     static final String ROOT = "delta:/table";
 
-    KernelFiles(TableFolder table) {
-        this(table, path -> ObjectStream.ofWhole(table.store(), locate(table, path)));
+    KernelFiles(TableFolder table, LogListing listing) {
+        this(table, listing, path -> ObjectStream.ofWhole(table.store(), locate(table, path)));
     }
 
     static String locate(TableFolder table, String path) {
@@ -42,7 +42,7 @@ record KernelFiles(TableFolder table, Function<String, ObjectStream> open) imple
     public CloseableIterator<FileStatus> listFrom(String path) {
         String log = ROOT + "/" + TableFolder.LOG;
         Map<String, FileStatus> files = new TreeMap<>();
-        table.logFrom(TableFolder.nameOf(path)).forEachOrdered(file -> {
+        listing.from(TableFolder.nameOf(path)).forEach(file -> {
             String name = log + "/" + TableFolder.nameOf(file.location());
             files.put(name, FileStatus.of(name, file.size(), 0));
             if (FileNames.isCheckpointFile(name)) {

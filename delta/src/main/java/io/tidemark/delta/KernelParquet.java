@@ -20,6 +20,7 @@ import io.delta.kernel.utils.DataFileStatus;
 import io.delta.kernel.utils.FileStatus;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,9 +33,10 @@ import java.util.Spliterators;
 import java.util.stream.Gatherers;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Reads checkpoints for Kernel with our own reader, where Kernel's would need Hadoop. */
-record KernelParquet(TableFolder table) implements ParquetHandler {
+/** Reads checkpoints for Kernel with our own reader, where Kernel's would need Hadoop. It gives one share of each file's rows. */
+record KernelParquet(TableFolder table, LogListing log, int share, int shares) implements ParquetHandler {
     private static final int ROWS_PER_BATCH = 1_024;
 
     @Override
@@ -44,9 +46,7 @@ record KernelParquet(TableFolder table) implements ParquetHandler {
                 DeltaSchema.parse(schema.toJson(), false).schema().columns();
         return files.flatMap(file -> {
             String location = KernelFiles.locate(table, file.getPath());
-            ParquetFiles parquet = table.parquetFor(location, file.getSize());
-            Iterator<Object[]> rows = parquet.open(parquet.inspectUnchecked(location, _ -> Binding.BY_NAME))
-                    .rows(columns);
+            Iterator<Object[]> rows = rowsOf(location, columns);
             return Utils.toCloseableIterator(
                     StreamSupport.stream(Spliterators.spliteratorUnknownSize(rows, Spliterator.ORDERED), false)
                             .gather(Gatherers.windowFixed(ROWS_PER_BATCH))
@@ -66,6 +66,34 @@ record KernelParquet(TableFolder table) implements ParquetHandler {
     @Override
     public void writeParquetFileAtomically(String path, CloseableIterator<FilteredColumnarBatch> rows) {
         throw KernelFiles.readOnly();
+    }
+
+    /** Kernel's vectors of JSON are views on its rows. */
+    static boolean made(ColumnarBatch batch) {
+        return batch.getColumnVector(0) instanceof DefaultGenericVector;
+    }
+
+    private Iterator<Object[]> rowsOf(String location, List<Column> columns) {
+        ParquetFiles parquet = table.parquetFor(log.describe(location));
+        ParquetSource source = parquet.inspectUnchecked(location, _ -> Binding.BY_NAME);
+        if (shares == 1) {
+            return parquet.open(source).rows(columns);
+        }
+        RoaringBitmap positions = new RoaringBitmap();
+        positions.add((long) source.rows() * share / shares, (long) source.rows() * (share + 1) / shares);
+        // Every share has a part of every sidecar.
+        List<Column> sidecar = columns.stream()
+                .filter(column -> column.name().equals("sidecar"))
+                .toList();
+        if (!sidecar.isEmpty()) {
+            Iterator<Object[]> named = parquet.open(source).rows(sidecar);
+            for (int position = 0; named.hasNext(); position++) {
+                if (named.next()[0] != null) {
+                    positions.add(position);
+                }
+            }
+        }
+        return parquet.fetch(source, columns, positions.toArray()).iterator();
     }
 
     private static ColumnarBatch batchOf(List<Object[]> rows, StructType schema) {

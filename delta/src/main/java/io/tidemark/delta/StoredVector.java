@@ -60,7 +60,9 @@ record StoredVector(
                         size,
                         1);
         KernelFiles file = new KernelFiles(
-                table, _ -> new ObjectStream(table.store(), blob.location(), blob.offset() + size + FRAME_BYTES));
+                table,
+                new LogListing(table),
+                _ -> new ObjectStream(table.store(), blob.location(), blob.offset() + size + FRAME_BYTES));
         RoaringBitmap positions = new RoaringBitmap();
         for (long position : new DeletionVectorStoredBitmap(vector.descriptor(), Optional.of(KernelFiles.ROOT))
                 .load(new DefaultFileSystemClient(file))

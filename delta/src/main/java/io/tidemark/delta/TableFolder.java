@@ -9,15 +9,18 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
-import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a table's files lie. Every path passes the allowed places, because a log can name anything.
@@ -27,10 +30,9 @@ import java.util.stream.Stream;
 record TableFolder(String place, ImportPolicy policy, ObjectStore store, Scheduler scheduler, ReadCache cache) {
     static final String LOG = "_delta_log";
     static final String HINT = LOG + "/_last_checkpoint";
+    static final int FULL_PAGE = 1_000;
 
     private static final int SMALL_FILE_BYTES = 2 << 20;
-    private static final int FIRST_PAGE = 32;
-    private static final int LATER_PAGES = 1_000;
 
     /** Takes a path that is not percent-encoded. */
     String below(String path) {
@@ -71,16 +73,16 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
     }
 
     /** The log's numbered files, from a name on. Pages are fetched as the stream is used. */
-    Stream<ObjectInfo> logFrom(String name) {
+    Stream<ObjectInfo> logFrom(String name, int firstPage) {
         String folder = Locations.asFolder(below(LOG));
         // A local folder is read whole for each page.
-        int first = Locations.isFileUri(place) ? Integer.MAX_VALUE : FIRST_PAGE;
+        int first = Locations.isFileUri(place) ? Integer.MAX_VALUE : firstPage;
         return Stream.iterate(
                         store.listAfter(folder, folder + name.substring(0, name.length() - 1), first),
                         page -> !page.isEmpty(),
                         page -> page.size() < first
                                 ? List.of()
-                                : store.listAfter(folder, page.getLast().location(), LATER_PAGES))
+                                : store.listAfter(folder, page.getLast().location(), FULL_PAGE))
                 .flatMap(List::stream)
                 .takeWhile(file -> Character.isDigit(file.location().charAt(folder.length())));
     }
@@ -89,14 +91,26 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
         return new ParquetFiles(store, scheduler, cache);
     }
 
-    /** For reading one file through. A small one then takes one request in place of four. */
-    ParquetFiles parquetFor(String location, long size) {
-        if (size > SMALL_FILE_BYTES) {
-            return parquet();
-        }
-        MemoryStore copy = new MemoryStore();
-        copy.put(location, store.get(location));
-        return new ParquetFiles(copy, scheduler, new ReadCache(scheduler, 0));
+    /** For one file whose size and tag are known. A small one then takes one request in place of four. */
+    ParquetFiles parquetFor(ObjectInfo file) {
+        byte[] whole = file.size() > SMALL_FILE_BYTES
+                ? new byte[0]
+                : store.read(new Slice(file.location(), 0, file.size()), file.etag());
+        return parquet().through(new ForwardingStore(store) {
+            @Override
+            public Optional<ObjectInfo> stat(String location) {
+                return Optional.of(file);
+            }
+
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                if (slice.offset() + slice.length() > whole.length) {
+                    super.read(slice, etag, target, targetOffset);
+                } else {
+                    System.arraycopy(whole, (int) slice.offset(), target, targetOffset, (int) slice.length());
+                }
+            }
+        });
     }
 
     /** Small reads mostly wait, unless the store is a folder. */

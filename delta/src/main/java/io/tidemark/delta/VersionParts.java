@@ -5,6 +5,7 @@ import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.source.SourcePart;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,16 +38,15 @@ record VersionParts(TableFolder table) {
     private record LaterKey(Commit.Mark origin, String place, long checkpoint) implements CacheKey {}
 
     List<SourcePart> of(Commit.Mark listed) {
-        LogSegment segment = new Kernel(table).segment(Optional.of(listed.version()));
+        Kernel kernel = new Kernel(table);
+        LogSegment segment = kernel.segment(Optional.of(listed.version()));
         long checkpoint = segment.getCheckpointVersionOpt().orElse(-1L);
         CompletableFuture<Later> later = table.scheduler().fork(() -> later(listed, checkpoint));
+        List<String> sidecars = Collections.synchronizedList(new ArrayList<>());
         List<CheckpointFile> files = new ArrayList<>(table.readAll(
-                segment.getCheckpoints(),
-                file -> CheckpointFile.open(table, KernelFiles.locate(table, file.getPath()))));
-        if (files.size() == 1) {
-            files.addAll(
-                    table.readAll(files.getFirst().sidecars(table), sidecar -> CheckpointFile.open(table, sidecar)));
-        }
+                segment.getCheckpoints(), file -> CheckpointFile.open(table, kernel.describe(file), sidecars::add)));
+        files.addAll(table.readAll(
+                sidecars, sidecar -> CheckpointFile.open(table, kernel.log().describe(sidecar), _ -> {})));
         List<SourcePart> parts = new ArrayList<>();
         files.forEach(file -> parts.addAll(ranges(new Whence(listed, file), checkpoint, file.rows())));
         parts.addAll(ranges(
@@ -58,12 +58,14 @@ record VersionParts(TableFolder table) {
 
     Stream<FileAction> read(SourcePart part) {
         Whence whence = DeltaJson.read(part.path(), Whence.class);
-        Later later = later(whence.listed, part.sequence());
         int end = part.specId() + part.files();
         if (whence.file == null) {
-            return later.live.subList(part.specId(), end).stream();
+            return later(whence.listed, part.sequence()).live.subList(part.specId(), end).stream();
         }
-        return whence.file.adds(table, part.specId(), end).filter(add -> !later.touched.contains(add.key()));
+        CompletableFuture<Later> later = table.scheduler().fork(() -> later(whence.listed, part.sequence()));
+        Stream<FileAction> adds = whence.file.adds(table, part.specId(), end);
+        Set<String> touched = table.scheduler().await(later).touched;
+        return adds.filter(add -> !touched.contains(add.key()));
     }
 
     /** Throws if the log has another commit of that version by now. */
@@ -100,12 +102,18 @@ record VersionParts(TableFolder table) {
     private Later replay(Commit.Mark listed, long checkpoint) {
         List<FileAction.Line> lines = new ArrayList<>();
         table.readAll(
-                        LongStream.range(checkpoint + 1, listed.version())
+                        LongStream.rangeClosed(Math.min(checkpoint + 1, listed.version()), listed.version())
                                 .boxed()
                                 .toList(),
-                        version -> FileAction.linesOf(table, table.commit(version)))
+                        version -> {
+                            if (version < listed.version()) {
+                                return FileAction.linesOf(table, table.commit(version));
+                            }
+                            List<FileAction.Line> last = new ArrayList<>();
+                            forEachLine(listed, checkpoint < version ? last::add : _ -> {});
+                            return last;
+                        })
                 .forEach(lines::addAll);
-        forEachLine(listed, checkpoint < listed.version() ? lines::add : _ -> {});
         Set<String> touched = new HashSet<>();
         Map<String, FileAction> live = new LinkedHashMap<>();
         for (FileAction.Line line : lines) {

@@ -20,12 +20,15 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.source.Census;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.schema.Type;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
@@ -34,6 +37,7 @@ import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.SourceName;
 import java.io.ByteArrayOutputStream;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -44,9 +48,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +68,24 @@ class DeltaFollowingTest {
     private static final List<Column> COLUMNS = List.of(new Column(1, "ID", Type.Primitive.INT, false));
     private static final String SCHEMA = """
             {"type":"struct","fields":[{"name":"id","type":"integer"},{"name":"seen","type":"timestamp"}]}""";
+    private static final List<Column> CHECKPOINT = Schemas.create(
+                    List.of(
+                            new ColumnDefinition(
+                                    "protocol",
+                                    "struct<minReaderVersion:int,minWriterVersion:int,readerFeatures:list<string>,writerFeatures:list<string>>",
+                                    false),
+                            new ColumnDefinition(
+                                    "metaData",
+                                    "struct<id:string,format:struct<provider:string>,schemaString:string,partitionColumns:list<string>,configuration:map<string,string>>",
+                                    false),
+                            new ColumnDefinition(
+                                    "add",
+                                    "struct<path:string,partitionValues:map<string,string>,size:long,modificationTime:long,dataChange:boolean,deletionVector:struct<storageType:string>>",
+                                    false),
+                            new ColumnDefinition(
+                                    "sidecar", "struct<path:string,sizeInBytes:long,modificationTime:long>", false)),
+                    List.of())
+            .columns();
 
     private final SystemScheduler scheduler = new SystemScheduler();
     private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
@@ -120,6 +145,87 @@ class DeltaFollowingTest {
         assertThat(totals(counted))
                 .containsExactly(
                         start[0] + 4, start[1] + 2L * action("add", "b").length());
+    }
+
+    @Test
+    void aStartReadsASmallCheckpointOnceInEachStep() {
+        commit("{\"commitInfo\":{}}");
+        checkpoint(List.of("a"), false);
+        commit(action("add", "b"));
+        CountingStore counted = new CountingStore(store);
+        Sources sources = sources(counted);
+        SourceHead head = sources.look(SourceName.ofDelta(PLACE));
+        assertThat(totals(counted)[0])
+                .as("the hint, a listing, the checkpoint and the commit")
+                .isEqualTo(4);
+        SourceReader reader = sources.reader(head.layout(true), counted, scheduler, cache);
+        var parts = reader.parts(head.current().listing());
+        assertThat(totals(counted)[0]).as("the same on a worker").isEqualTo(4 + 4);
+        assertThat(parts).flatMap(part -> reader.files(part, _ -> true)).hasSize(2);
+        assertThat(totals(counted)[0]).isEqualTo(4 + 4 + 1);
+    }
+
+    @Test
+    void serversAgreeThatAnIdleTableMayGoOnResting() {
+        SourceHead first = sources(store).look(SourceName.ofDelta(PLACE));
+        await().until(() -> scheduler.nowMillis() > first.current().timeMillis());
+        Sources other = sources(store);
+        assertThat(other.look(SourceName.ofDelta(PLACE)).mark()).isEqualTo(first.mark());
+        version--;
+        commit(protocol("", ""), metadata("first"), action("add", "b"));
+        assertThat(other.look(SourceName.ofDelta(PLACE)).mark()).isNotEqualTo(first.mark());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sharesDivideThePlannedCheckpointThoughANewerOneComes(boolean sidecar) {
+        Random random = new Random(1);
+        List<String> paths = IntStream.range(0, 24_000)
+                .mapToObj(_ -> new BigInteger(1_024, random).toString(32))
+                .collect(Collectors.toCollection(ArrayList::new));
+        commit("{\"commitInfo\":{}}");
+        long size = checkpoint(paths, sidecar);
+        commit(
+                action("remove", paths.removeLast()),
+                action("remove", paths.get(20_000)),
+                action("add", paths.get(20_000), 1));
+        paths.add("new");
+        commit(action("add", "new"), action("add", paths.get(5)), action("add", paths.get(15_000)));
+        CountingStore counted = new CountingStore(store);
+        SourceHead head = sources(store).look(SourceName.ofDelta(PLACE));
+        SourceReader reader = sources(store).reader(head.layout(true), counted, scheduler, cache);
+        String plan = head.planCensus(head.current());
+        int shares = 12;
+        Census first = reader.census(plan, 0, shares);
+        assertThat(first.deletes()).hasSize(1);
+
+        checkpoint(paths.reversed(), sidecar);
+        List<SourceFile> found = new ArrayList<>(first.data());
+        IntStream.range(1, shares)
+                .forEach(
+                        share -> found.addAll(reader.census(plan, share, shares).data()));
+        assertThat(found.stream()
+                        .map(SourceFile::location)
+                        .sorted()
+                        .toList()
+                        .equals(paths.stream().map(PLACE::concat).sorted().toList()))
+                .as("%d files, each once", found.size())
+                .isTrue();
+        assertThat(totals(counted)[1]).isLessThan(4 * size);
+    }
+
+    @Test
+    void aShareFailsIfItsCheckpointHasBeenWrittenAgain() {
+        commit(action("add", "b"));
+        checkpoint(List.of("a", "b"), false);
+        SourceHead head = sources(store).look(SourceName.ofDelta(PLACE));
+        SourceReader reader = sources(store).reader(head.layout(true), store, scheduler, cache);
+        String plan = head.planCensus(head.current());
+        assertThat(IntStream.range(0, 3)
+                        .map(share -> reader.census(plan, share, 3).data().size()))
+                .containsExactly(0, 0, 2);
+        checkpoint(List.of("b", "a"), false);
+        assertThatThrownBy(() -> reader.census(plan, 1, 3)).hasFieldOrPropertyWithValue("code", ErrorCode.DAMAGED);
     }
 
     @Test
@@ -285,6 +391,52 @@ class DeltaFollowingTest {
         Arrays.stream(ids).forEach(id -> writer.write(new Object[] {id}));
         writer.finish(name);
         store.put(PLACE + name, bytes.toByteArray());
+    }
+
+    /** Of the latest version. Returns the size of the file that has the paths. */
+    private long checkpoint(List<String> paths, boolean sidecar) {
+        String name = "%020d.checkpoint.parquet".formatted(version);
+        store.put(
+                PLACE + TableFolder.HINT,
+                DeltaJson.text(Map.of("version", version, "size", paths.size())).getBytes(StandardCharsets.UTF_8));
+        Stream<String> definition = Stream.of(protocol("", ""), metadata("first"));
+        Stream<String> adds = paths.stream().map(path -> action("add", path));
+        if (!sidecar) {
+            return writeActions(name, Stream.concat(definition, adds));
+        }
+        long size = writeActions("_sidecars/s" + version + ".parquet", adds);
+        writeActions(
+                name,
+                Stream.concat(
+                        definition,
+                        Stream.of(DeltaJson.text(Map.of(
+                                "sidecar",
+                                Map.of(
+                                        "path",
+                                        "s" + version + ".parquet",
+                                        "sizeInBytes",
+                                        size,
+                                        "modificationTime",
+                                        0))))));
+        return size;
+    }
+
+    @SuppressWarnings("unchecked")
+    private long writeActions(String name, Stream<String> actions) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(CHECKPOINT, bytes);
+        actions.forEach(text -> {
+            Map<String, Map<String, Object>> line = DeltaJson.read(text, Map.class);
+            for (String wide : List.of("size", "sizeInBytes", "modificationTime")) {
+                line.values()
+                        .forEach(fields -> fields.computeIfPresent(wide, (_, number) -> ((Number) number).longValue()));
+            }
+            writer.write(
+                    CHECKPOINT.stream().map(column -> line.get(column.name())).toArray());
+        });
+        writer.finish(name);
+        store.put(PLACE + "_delta_log/" + name, bytes.toByteArray());
+        return bytes.size();
     }
 
     private void commit(String... actions) {

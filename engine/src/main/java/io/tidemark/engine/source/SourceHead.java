@@ -61,11 +61,18 @@ public interface SourceHead {
 
     /** A digest of all that a follower takes from a look, so that a table need not be open to tell that nothing is new. */
     default String mark() {
-        String all = List.of(uuid(), current(), log().getLast(), schema(), new TreeMap<>(unreadable()), layout(true))
-                .toString();
-        return UUID.nameUUIDFromBytes(all.getBytes(StandardCharsets.UTF_8))
+        return digest(List.of(uuid(), current(), log().getLast(), schema(), new TreeMap<>(unreadable()), layout(true)));
+    }
+
+    static String digest(List<?> parts) {
+        return UUID.nameUUIDFromBytes(parts.toString().getBytes(StandardCharsets.UTF_8))
                 .toString()
                 .replace("-", "");
+    }
+
+    /** The listing that all shares of one census get. It may make requests. */
+    default String planCensus(SourceSnapshot snapshot) {
+        return snapshot.listing();
     }
 
     /** Empty once the source has expired it. */
