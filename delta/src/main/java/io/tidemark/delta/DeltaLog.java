@@ -174,7 +174,8 @@ final class DeltaLog {
     }
 
     private List<Commit> read(List<ObjectInfo> files) {
-        return table.readAll(files, file -> Commit.read(table, file));
+        return table.readAll(
+                files, files.stream().mapToLong(ObjectInfo::size).max().orElse(0), file -> Commit.read(table, file));
     }
 
     /** Consecutive commits between two versions. A bucket tells in one request, while a local folder would be listed whole. */

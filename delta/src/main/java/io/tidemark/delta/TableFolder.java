@@ -33,6 +33,7 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
     static final int FULL_PAGE = 1_000;
 
     private static final int SMALL_FILE_BYTES = 2 << 20;
+    private static final int BYTES_AT_ONCE = 64 << 20;
 
     /** Takes a path that is not percent-encoded. */
     String below(String path) {
@@ -115,7 +116,13 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
 
     /** Small reads mostly wait, unless the store is a folder. */
     <A, B> List<B> readAll(List<A> files, Function<A, B> read) {
-        return scheduler.map(files, store.distance().near() ? 4 : 32, read);
+        return readAll(files, SMALL_FILE_BYTES, read);
+    }
+
+    <A, B> List<B> readAll(List<A> files, long largestBytes, Function<A, B> read) {
+        int atOnce = Math.clamp(
+                BYTES_AT_ONCE / Math.max(1, largestBytes), 4, store.distance().near() ? 4 : 128);
+        return scheduler.map(files, atOnce, read);
     }
 
     /** Gives what Kernel and the parsers throw one of our codes. An error of the store keeps its own. */

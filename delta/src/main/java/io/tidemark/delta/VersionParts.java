@@ -1,6 +1,7 @@
 package io.tidemark.delta;
 
 import io.delta.kernel.internal.snapshot.LogSegment;
+import io.delta.kernel.utils.FileStatus;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.source.SourcePart;
@@ -30,7 +31,10 @@ record VersionParts(TableFolder table) {
     private static final int BYTES_PER_ACTION = 500;
 
     /** @param file null for the commits after the checkpoint */
-    private record Whence(Commit.Mark listed, @Nullable CheckpointFile file) {}
+    private record Whence(
+            Commit.Mark listed,
+            long largestCommitBytes,
+            @Nullable CheckpointFile file) {}
 
     /** @param touched the keys of all the actions after a checkpoint */
     private record Later(Set<String> touched, List<FileAction> live) {}
@@ -41,18 +45,21 @@ record VersionParts(TableFolder table) {
         Kernel kernel = new Kernel(table);
         LogSegment segment = kernel.segment(Optional.of(listed.version()));
         long checkpoint = segment.getCheckpointVersionOpt().orElse(-1L);
-        CompletableFuture<Later> later = table.scheduler().fork(() -> later(listed, checkpoint));
+        long largest = segment.getDeltas().stream()
+                .mapToLong(FileStatus::getSize)
+                .max()
+                .orElse(0);
+        Whence commits = new Whence(listed, largest, null);
+        CompletableFuture<Later> later = table.scheduler().fork(() -> later(commits, checkpoint));
         List<String> sidecars = Collections.synchronizedList(new ArrayList<>());
         List<CheckpointFile> files = new ArrayList<>(table.readAll(
                 segment.getCheckpoints(), file -> CheckpointFile.open(table, kernel.describe(file), sidecars::add)));
         files.addAll(table.readAll(
                 sidecars, sidecar -> CheckpointFile.open(table, kernel.log().describe(sidecar), _ -> {})));
         List<SourcePart> parts = new ArrayList<>();
-        files.forEach(file -> parts.addAll(ranges(new Whence(listed, file), checkpoint, file.rows())));
-        parts.addAll(ranges(
-                new Whence(listed, null),
-                checkpoint,
-                table.scheduler().await(later).live.size()));
+        files.forEach(file -> parts.addAll(ranges(new Whence(listed, largest, file), checkpoint, file.rows())));
+        parts.addAll(
+                ranges(commits, checkpoint, table.scheduler().await(later).live.size()));
         return parts;
     }
 
@@ -60,9 +67,9 @@ record VersionParts(TableFolder table) {
         Whence whence = DeltaJson.read(part.path(), Whence.class);
         int end = part.specId() + part.files();
         if (whence.file == null) {
-            return later(whence.listed, part.sequence()).live.subList(part.specId(), end).stream();
+            return later(whence, part.sequence()).live.subList(part.specId(), end).stream();
         }
-        CompletableFuture<Later> later = table.scheduler().fork(() -> later(whence.listed, part.sequence()));
+        CompletableFuture<Later> later = table.scheduler().fork(() -> later(whence, part.sequence()));
         Stream<FileAction> adds = whence.file.adds(table, part.specId(), end);
         Set<String> touched = table.scheduler().await(later).touched;
         return adds.filter(add -> !touched.contains(add.key()));
@@ -91,20 +98,21 @@ record VersionParts(TableFolder table) {
                 .toList();
     }
 
-    private Later later(Commit.Mark listed, long checkpoint) {
+    private Later later(Whence whence, long checkpoint) {
         return table.cache()
                 .get(
-                        new LaterKey(listed, table.place(), checkpoint),
-                        () -> replay(listed, checkpoint),
+                        new LaterKey(whence.listed, table.place(), checkpoint),
+                        () -> replay(whence.listed, checkpoint, whence.largestCommitBytes),
                         found -> (long) BYTES_PER_ACTION * found.touched.size());
     }
 
-    private Later replay(Commit.Mark listed, long checkpoint) {
+    private Later replay(Commit.Mark listed, long checkpoint, long largestCommitBytes) {
         List<FileAction.Line> lines = new ArrayList<>();
         table.readAll(
                         LongStream.rangeClosed(Math.min(checkpoint + 1, listed.version()), listed.version())
                                 .boxed()
                                 .toList(),
+                        largestCommitBytes,
                         version -> {
                             if (version < listed.version()) {
                                 return FileAction.linesOf(table, table.commit(version));

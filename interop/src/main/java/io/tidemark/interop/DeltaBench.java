@@ -68,11 +68,10 @@ final class DeltaBench implements Callable<Integer> {
                 for (int turn = 0; turn <= turns; turn++) {
                     for (String format : List.of("iceberg", "delta")) {
                         ObjectNode figures = turn == 0 ? Json.object() : report.withObjectProperty(format);
-                        twin.touch();
+                        String place = twin.move();
                         long startNanos = System.nanoTime();
                         Table table = format.equals("delta")
-                                ? client.followDelta(
-                                        format + turn, source.table().location(), null)
+                                ? client.followDelta(format + turn, place, null)
                                 : client.follow(format + turn, "lake", ParcelSource.NAME, null);
                         figures.withArray("start_seconds")
                                 .add(Window.since(startNanos).seconds());

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +36,7 @@ public final class DeltaTwin {
             {"name":"day","type":"integer","nullable":true,"metadata":{}},{"name":"postcode","type":"string","nullable":true,"metadata":{}}]}""";
 
     private final Path folder;
-    private final Path log;
+    private Path log;
     private long version;
 
     /** The log ends with a checkpoint of these files. */
@@ -72,11 +70,11 @@ public final class DeltaTwin {
         }
     }
 
-    /** Makes servers forget what they know of the log, so that the next start is a cold one. */
-    public void touch() throws IOException {
-        for (long each = 0; each < version; each++) {
-            Files.setLastModifiedTime(log.resolve("%020d.json".formatted(each)), FileTime.from(Instant.now()));
-        }
+    /** Moves the log to a place that no server knows, so that the next start is a cold one. */
+    public String move() throws IOException {
+        Path place = Files.createTempDirectory(folder, "delta");
+        log = Files.move(log, place.resolve("_delta_log"));
+        return place.toString();
     }
 
     public void append(DataFile file) throws IOException {
@@ -87,7 +85,7 @@ public final class DeltaTwin {
         return Map.of(
                 "add",
                 Map.of(
-                        "path", folder.relativize(Path.of(file.location())).toString(),
+                        "path", Path.of(file.location()).toUri().getRawPath(),
                         "partitionValues",
                                 Map.of(
                                         "day",
