@@ -69,7 +69,7 @@ public final class SourceComparison {
     Listing entries(SourceHead head) {
         return new Listing(state.files().live().files(), taker -> {
             for (List<TakeCensus> some :
-                    Groups.ofSize(census(head.layout(following.spelled()), head.current()), SHARES_AT_ONCE)) {
+                    Groups.ofSize(census(head, following.spelled(), head.current()), SHARES_AT_ONCE)) {
                 List<TakeCensus.Found> shares = takers.runAll(some);
                 shares.forEach(share -> taker.accept(
                         share.entries().stream().map(TakeCensus.Entry::file).toList()));
@@ -87,7 +87,7 @@ public final class SourceComparison {
 
     private Findings compare(SourceHead head, SourceSnapshot snapshot, long instant, Depth depth) {
         FilePairs pairs = null;
-        for (List<TakeCensus> some : Groups.ofSize(census(head.layout(true), snapshot), SHARES_AT_ONCE)) {
+        for (List<TakeCensus> some : Groups.ofSize(census(head, true, snapshot), SHARES_AT_ONCE)) {
             List<TakeCensus.Found> shares = takers.runAll(some);
             if (pairs == null) {
                 pairs = new FilePairs(
@@ -102,10 +102,11 @@ public final class SourceComparison {
         return Objects.requireNonNull(pairs).finish();
     }
 
-    private List<TakeCensus> census(String layout, SourceSnapshot snapshot) {
+    private List<TakeCensus> census(SourceHead head, boolean spelled, SourceSnapshot snapshot) {
+        String plan = head.planCensus(snapshot);
         int shares = Math.max(1, Math.ceilDiv(state.files().live().files(), FILES_PER_SHARE));
         return IntStream.range(0, shares)
-                .mapToObj(share -> new TakeCensus(layout, snapshot.listing(), share, shares))
+                .mapToObj(share -> new TakeCensus(head.layout(spelled), plan, share, shares))
                 .toList();
     }
 }
