@@ -38,5 +38,6 @@ claims what exceeds its estimate as it goes. Past three eighths of the heap it i
 column, would have turned away scans that worked. The excess comes from a share of its own, since a long scan that needed a little
 more of a full share would be cut off. Reads' huge bodies moved there too: they had one share with those of commits, and could keep them out.
 
-The script `files/52` now gets 200. `WideFilesTest.aWriterTakesLittleForEachColumnAndKnowsHowMuch` and
+The script `files/52` now gets 200, and on the same 320 MiB a scan of 8,000 columns gets 413 in 3.5 s.
+`WideFilesTest.aWriterTakesLittleForEachColumnAndKnowsHowMuch` and
 `HttpServerTest.anAnswerThatCanNeverFitIsTooLargeAndOneThatDoesHoldsUpNoCommit` replace it.

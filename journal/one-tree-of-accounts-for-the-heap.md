@@ -48,6 +48,18 @@ One lock guards the count, and small work never takes it. A read's claim is roun
 and a scan takes the lock once for that much. It used to update a shared counter at each step. Every request also used to take the
 pools' lock as it ended, whether it had claimed anything or not, and no longer does.
 
+`bench lookup` ran seven times for each version, by turns, on 4 million rows and three cores of an overloaded machine. These are the
+medians and ranges. The newer version also had ten minutes of other changes.
+
+| | Before | After |
+| --- | --- | --- |
+| Both builds, in core-seconds | 10.0 (8.8 to 14.9) | 10.3 (9.4 to 12.5) |
+| Server's CPU for a lookup, in ms | 5.07 (4.63 to 5.36) | 5.10 (4.84 to 5.41) |
+| Key lookup, p50 in ms | 3.8 (2.8 to 4.1) | 4.6 (3.3 to 5.0) |
+| Commit, p50 in ms | 18.8 (14.1 to 19.6) | 20.0 (17.2 to 26.2) |
+
+The CPU is the same, but both latencies were worse in six of the seven pairs. The cause is not known, and it needs a quiet machine.
+
 Six classes went (`Pool`, `ReadBudget`, `HeapShare`, `HeapCaches`, `FooterTurns` and `SortShare`) and two came. The hope of fewer lines
 was wrong: the counters were a few lines each, and the tree and the shrinking cache add about 140. `ReadBudgetTest` is now `ReadRoomTest`.
 
