@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Compares an instant of a followed table with a {@link Census} of its snapshot. Any server can. */
@@ -57,12 +59,37 @@ public final class SourceComparison {
         try {
             return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth));
         } catch (TidemarkException e) {
-            if (Mirror.liesInSource(e)
-                    && node.sources().look(following.source()).find(id).isEmpty()) {
+            if (Mirror.liesInSource(e) && (wasVacuumed(id, e) || look().find(id).isEmpty())) {
                 return Optional.empty();
             }
             throw e;
         }
+    }
+
+    /** Delta goes on listing a version after it has deleted the files that the current one does not need. */
+    private boolean wasVacuumed(long snapshotId, TidemarkException failure) {
+        if (!(failure instanceof MissingObjectException missing)) {
+            return false;
+        }
+        SourceHead now = look();
+        if (now.current().id() == snapshotId || !now.has(snapshotId)) {
+            return false;
+        }
+        AtomicBoolean needed = new AtomicBoolean();
+        try {
+            entries(now).reader().accept(files -> {
+                if (files.stream().anyMatch(file -> file.location().equals(missing.location()))) {
+                    needed.set(true);
+                }
+            });
+        } catch (TidemarkException cannotTell) {
+            return false;
+        }
+        return !needed.get();
+    }
+
+    private SourceHead look() {
+        return node.sources().look(following.source());
     }
 
     /** The data files and delete files of the current snapshot. */
