@@ -20,7 +20,8 @@ Iceberg's metadata lists all earlier schemas, which tells us when a name meant a
 Kernel's default Parquet handler brings 76 MB with it. Ours is under 100 lines on our own reader, and the two jars add 3 MB. Kernel sees every table at one made-up path, so its rules for spelling never meet ours.
 
 Kernel reads commits one after another, and cannot divide a checkpoint among workers. So following replays the log by itself, in ranges of rows, and Kernel's replay is the census's second opinion.
-Each share of a census replays the whole log, which is 12 times at 240,000 files. That grows with the square, and needs a pinned checkpoint before tables of millions of files.
+Each share of a census first replayed the whole log, which is 12 times at 240,000 files. Keeping one replay on each worker would take heap for every file. Dividing rows with no more ado would be wrong, since two shares may find different checkpoints.
+So the server plans the census: it names the log's files with their tags, and Kernel sees only those, and only its share of their rows. The first share also reads everything for the vectors. Twelve shares read less than four times the checkpoint's bytes.
 
 ## Cost
 
@@ -29,6 +30,26 @@ Each share of a census replays the whole log, which is 12 times at 240,000 files
 With 30 ms added to each request, a small table first started in 3.2 to 3.6 s, against Iceberg's 2.1 to 2.4. I blamed the checkpoint, and took about seven round trips out of reading it. The figure did not move.
 The tasks' times showed that most of the gap came before them: on a folder the look asked for 15 new commits one by one. The benchmark had also been hiding the first look, which the server remembered from the turn before.
 Now the look asks side by side, the first look reads the commits after a checkpoint side by side, and the benchmark starts cold.
+
+Then I repeated the mistake. I took tags from the listing, read a small checkpoint in one request and ran independent reads side by side, and the start did not move.
+The benchmark's log has up to 105 commits after its checkpoint, and up to three nodes read them 32 at a time. Its cold start was also false: a touched log made the server probe for new commits before it began again.
+Now up to 128 are read at once, within 64 MB, and each turn moves the log to a new place. I did not time these two apart.
+
+| Delta over Iceberg: ratio of means, and worst turn | Start | Commit |
+| --- | --- | --- |
+| 100 files, before | 1.22, 1.31 | 1.11, 1.20 |
+| With fewer round trips | 1.29, 1.49 | 1.07, 1.12 |
+| Also 128 at once, and truly cold | 1.11, 1.34 | 1.01, 1.09 |
+| The same, 20,000 files | 1.07, 1.19 | 1.10, 1.21 |
+
+Each row is three turns of 15 commits with `--store-delay`, on four cores that also ran builds, so a tenth is noise. The source is a folder, where an idle look takes four requests. In a bucket it takes one.
+
+**At rest.** A resting table is compared with its source by a mark. That held the commit's time, which each server makes up if the writer gave none, so two servers disagreed about an idle table. Delta's mark now leaves the time out.
+
+## A vacuum is not an expiry
+
+The simulated Delta source deleted files and forgot versions in one step, as Iceberg does. Once it did them apart, 6 of 152 such seeds failed: `verify` met a vacuumed file of a version that the log still listed, and reported damage.
+Such a version is now unproven, like an expired one. That the source has moved on is not enough, since a busy source would then hide a lost file. A census of the current version must lack the file too.
 
 ## Paths in the log
 
