@@ -284,6 +284,18 @@ class DeltaFollowingTest {
     }
 
     @Test
+    void aMissingFileIsDamageOnlyWhileTheLatestVersionNeedsIt() {
+        write("b", 3);
+        commit(action("add", "b"), action("add", "a", 1), action("remove", "a"));
+        follow();
+        store.delete(List.of(PLACE + "a"));
+        commit("{\"commitInfo\":{}}");
+        assertThatThrownBy(() -> server.source("t").differsFrom(1)).hasMessageContaining("missing");
+        commit(action("remove", "a", 1));
+        assertThat(server.source("t").differsFrom(1)).isEmpty();
+    }
+
+    @Test
     void aPathMayPassToAnotherFile() {
         follow();
         commit(action("remove", "a"));
