@@ -67,3 +67,7 @@ A time of day is stored as microseconds since midnight, so it counts as a durati
 
 **Tests.** `UnclearInputTest` and `RowFilesTest`. Six cases of the latter tested the hidden flag, and `anApostropheThatCouldBeTheGuardIsNeverGuessed` took their place.
 `ImportedValuesTest.aTableWhoseUnitIsUnknownIsNotHeldToALaterOne` demanded the mixing of units, and `UnclearInputTest.durationsKeepToOneUnitAfterAPlainNumberOrATimeOfDay` replaced it.
+
+**One guard went too far.** The search for replaced values also refused a program's Parquet that had exactly the columns of the table's own files, whose other columns are in paths. That is how a producer of such files uploads, and it worked in 0.4.0.
+An older script's set-up showed it. Those columns are null again for that one route, until the owner sets `--missing-columns refuse`. The command, named files and JSON are still guarded.
+`UnclearInputTest.aProgramMayLeaveOutOnlyWhatTheTableKeepsInPaths` expects that again.

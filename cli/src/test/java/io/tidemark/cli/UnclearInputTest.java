@@ -155,7 +155,7 @@ class UnclearInputTest {
         save("bare", "id:long", "{\"id\": 1}");
         shell.ok("import days lake/days --key id");
         assertThat(upload("days", PARQUET, "lake/bare.parquet")).contains("[status]");
-        assertThat(upload("days", PARQUET, file.toString())).contains("[day]");
+        assertThat(upload("days", PARQUET, file.toString())).contains("\"part\"");
         save("next", "id:long status:string", "{\"id\": 2, \"status\": \"sent\"}");
         assertThat(upload("days", PARQUET, "lake/next.parquet")).contains("\"part\"");
         shell.ok("table input days --missing-columns refuse");

@@ -41,7 +41,7 @@ public final class InputProperties {
 
     /**
      * Unless the owner has said otherwise, a program's Parquet may lack the columns that the table's own files keep in their
-     * paths, and any of a table that it may have been writing since an earlier release. The {@link #guardedColumns} still apply.
+     * paths, and any of a table that it may have been writing since an earlier release. The {@link #guardedColumns} still apply to the latter.
      */
     public static InputRules rulesForParquetOfPrograms(TableState table) {
         if (isStrict(table)) {

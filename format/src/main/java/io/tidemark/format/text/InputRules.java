@@ -103,6 +103,7 @@ public record InputRules(
         IntStream.range(0, columns.size())
                 .filter(given.negate())
                 .mapToObj(columns::get)
+                .filter(column -> !spared.contains(column.id()))
                 .forEach(onLeftOut);
     }
 
