@@ -38,7 +38,9 @@ So `away` is a kind of fault that never becomes damage, and jobs ask for a store
 
 Writes were not doubted. When an address was switched to a second MinIO with an empty bucket, commits went there until the next ping, and were missing once the first was back.
 The lease did not stop them: finding no owner's record, it wrote a new one. It now asks for the claim first, so no node writes there for more than the lease's 4 s, also a worker that sends no pings.
-A store that changes disks with less of a pause than that still takes writes (`known-bugs/stores/03`). Asking for the claim after each put would end that, at one more round trip for each upload. That was not built.
+A store that changed disks with less of a pause still took commits. Asking for the claim after each put would cost each upload a round trip. But a commit reads its parts after they were put, so it now asks for the claim beside those reads.
+That raises the budget by one `stat` for each data or upload store that holds its parts, and adds no round trip. A cluster with one store pays nothing. `SeveralStoresTest.aPartInABlankStoreCommitsOnlyOnceTheClaimIsBack` replaces the script `stores/03`.
+Random runs have no blank store that takes writes, so the rule has no mutation. What a worker or the sequencer writes there within the lease is still lost like any damaged object.
 
 A refused connection takes 0.4 s of retries and a frozen store two minutes. `Presence` asks for the claim while requests wait, and then fails them at once. It counts ticks and not time, so a paused process blames no store.
 Only a server's small reads are abandoned when they hang, since they have buffers of their own. A larger read, or a worker's, that was already under way waits out its retries.

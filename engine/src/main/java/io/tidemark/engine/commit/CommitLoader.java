@@ -13,6 +13,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.store.wrapper.RepeatingStore;
 import io.tidemark.timeline.change.Committed;
@@ -25,7 +26,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Does a commit's reading and checking before the lock. */
@@ -104,6 +107,7 @@ final class CommitLoader {
         CompletableFuture<?> stored = catalog instanceof CatalogFiles named && named.hasObjectsInStore()
                 ? scheduler.start(() -> named.requireStored(node))
                 : CompletableFuture.completedFuture(true);
+        List<CompletableFuture<?>> claims = checkClaims();
         PartLoader loader = new PartLoader(
                         store,
                         scheduler,
@@ -121,6 +125,7 @@ final class CommitLoader {
         boolean needsKeys = table.schema().keyed() && !firstImport;
         parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
         scheduler.await(stored);
+        claims.forEach(scheduler::await);
         if (catalog != null) {
             catalog.putInOrder(parts);
         }
@@ -134,6 +139,23 @@ final class CommitLoader {
                         : catalog.deleted().vectors(),
                 catalog == null ? SnapshotTerms.NONE : catalog.terms(),
                 !imports);
+    }
+
+    /** What went to a blank disk would be missing once the right one is back. The check runs beside the reads of the parts. */
+    private List<CompletableFuture<?>> checkClaims() {
+        StoreHealth stores = node.store().health();
+        Map<Integer, String> oneOfEachStore = new TreeMap<>();
+        Stream.concat(
+                        tokens.stream().flatMap(PartToken::locations),
+                        catalog == null
+                                ? Stream.empty()
+                                : catalog.sources().stream().map(ParquetSource::location))
+                .forEach(location ->
+                        stores.furtherStoreOf(location).ifPresent(store -> oneOfEachStore.put(store, location)));
+        return oneOfEachStore.values().stream()
+                .<CompletableFuture<?>>map(
+                        location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))
+                .toList();
     }
 
     private void keepEntries(Slice slice, byte[] bytes) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Names an uploaded part. It holds no location, so a forged one can name nothing but an upload of its table.
@@ -39,6 +40,10 @@ public record PartToken(String tableId, UploadName name, long dataSize, long sid
 
     String dataLocation() {
         return location("parquet");
+    }
+
+    public Stream<String> locations() {
+        return dataSize == 0 ? Stream.of(sidecarLocation()) : Stream.of(sidecarLocation(), dataLocation());
     }
 
     String sidecarLocation() {

@@ -16,6 +16,7 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
 import io.tidemark.store.Upload;
+import io.tidemark.store.health.WatchedStore;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ public final class FurtherStores {
     private final Map<String, URI> homes = new HashMap<>();
     private final List<Outage> outages = new ArrayList<>();
     private final Set<URI> forbidden = new HashSet<>();
+    private final Set<URI> unclaimed = new HashSet<>();
 
     FurtherStores(World world, ObjectStore objects, int dataStores, int uploadStores) {
         StoreConfig wanted =
@@ -74,6 +76,12 @@ public final class FurtherStores {
         Outage outage = new Outage(store, fromProcesses, kind);
         outages.add(outage);
         return () -> outages.remove(outage);
+    }
+
+    /** As a blank bucket that takes writes has none. Returns what shows it again. */
+    public Runnable hideClaimOf(URI store) {
+        unclaimed.add(store);
+        return () -> unclaimed.remove(store);
     }
 
     public void bringAllBack() {
@@ -174,7 +182,9 @@ public final class FurtherStores {
             Violation.unless(
                     !(forbidden.contains(address) && location.startsWith(TablePaths.ALL)),
                     () -> process + " looked for " + location + " in a store that is retired");
-            return showsObjects(location) ? Optional.of(nameOf(location)).filter(this::isOwn) : Optional.empty();
+            return showsObjects(location) && !(unclaimed.contains(address) && location.equals(WatchedStore.CLAIM))
+                    ? Optional.of(nameOf(location)).filter(this::isOwn)
+                    : Optional.empty();
         }
 
         private boolean isOwn(String name) {

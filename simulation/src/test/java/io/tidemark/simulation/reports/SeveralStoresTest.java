@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -214,7 +215,7 @@ class SeveralStoresTest {
     }
 
     @Test
-    void aCommitPaysAtMostOneMorePutAndNoRead() {
+    void aCommitPaysAtMostOneMorePutAndALookAtEachOfItsStores() {
         tell(Story.TAGGED, 0, 2, (story, _) -> {
             IntStream.range(0, 8).forEach(id -> story.write(row(id, "first")));
             List<Call> calls = new ArrayList<>();
@@ -233,7 +234,23 @@ class SeveralStoresTest {
                     .filteredOn(
                             call -> call.from().equals(story.cluster.sequencer().name())
                                     && call.subject().matches(".*(@retired/|layout/claim)"))
-                    .hasSizeLessThanOrEqualTo(3 * (int) renewals);
+                    .hasSizeLessThanOrEqualTo(3 * (int) renewals + 2 * 20);
+        });
+    }
+
+    @Test
+    void aPartInABlankStoreCommitsOnlyOnceTheClaimIsBack() {
+        tell(Story.TAGGED, 0, 1, (story, stores) -> {
+            story.write(row(0, "first"));
+            Write write = story.request(story.upload(story.spec(), row(1, "second")));
+            Runnable showClaim = stores.hideClaimOf(stores.addresses().getFirst());
+
+            CompletableFuture<Long> commit = story.meanwhile(writer -> writer.commit(write));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            assertThat(story.cluster.oracle().model().instantOf(write)).isEmpty();
+
+            showClaim.run();
+            assertThat(story.outcomeOf(commit)).isPositive();
         });
     }
 

@@ -149,6 +149,11 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     @Override
+    public void requireClaimBeside(String location) {
+        WatchedStore.requireClaim(holder.apply(location));
+    }
+
+    @Override
     public List<StoreTrouble> silences() {
         return inUse().filter(member ->
                         member.store.presence().filter(Presence::isSilent).isPresent())
