@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds a process's large requests to a share of its cores, by the CPU time of their threads. They wait only between
  * steps, where they hold nothing. A low priority would not do: a starved thread holds up locks, shared loads and the
- * JVM's safepoints, and with them the commits (journal/isolation.md).
+ * JVM's safepoints, and with them the commits (journal/decisions/isolation.md).
  */
 final class CpuShare {
     private static final double SHARE_BESIDE_COMMITS = 0.125;

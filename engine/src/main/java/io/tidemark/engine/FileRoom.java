@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
- * How many more files the servers can take in. Each server holds the list of files of every open table, so the smallest heap decides. The figures are in journal/room-for-files.md.
+ * How many more files the servers can take in. Each server holds the list of files of every open table, so the smallest heap decides. The figures are in journal/decisions/room-for-files.md.
  */
 public final class FileRoom {
     /** In a run's list of files, and in what lookups derive from that. As much again allows for passing work. */

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets memory from the system before a growing heap needs it. ZGC gets it only as a thread allocates, while the other
  * threads wait, and a virtual machine can take seconds over what one takeover needs. Touching the whole heap at the start
- * would hold up every restart instead (journal/a-growing-heap-stopped-the-server.md).
+ * would hold up every restart instead (journal/bugs/a-growing-heap-stopped-the-server.md).
  *
  * <p>On Linux ZGC's heap is a file in memory, which it fills from the front. Reading a page of it is enough to get that page.
  */

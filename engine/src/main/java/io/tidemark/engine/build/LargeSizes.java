@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * How a backfill of billions of rows divides its work. Its merges read pieces times ranges slices, so both are as large as
- * a slot's memory allows, but for the last ones, which everything waits for. See journal/one-run-by-key.md.
+ * a slot's memory allows, but for the last ones, which everything waits for. See journal/decisions/one-run-by-key.md.
  *
  * @param taskRows as in the settings
  * @param rowsPerSecond the build's limit, or 0

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 /**
  * Lets a table's builds read its files once. Each offers the stretches of files that it has yet to sort. When a worker takes one
  * build's task, the others that offer the same stretch ride along. All of it is soft state: each build records its own piece, and
- * one whose ride fails sorts the stretch by itself. See journal/one-pass-for-several-builds.md.
+ * one whose ride fails sorts the stretch by itself. See journal/decisions/one-pass-for-several-builds.md.
  */
 final class Passes {
     static final int FEATURE_LEVEL = 4;

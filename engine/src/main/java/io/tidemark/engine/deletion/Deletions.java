@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Runs a table's deletions by condition, and those that an earlier sequencer left. See journal/deleting-by-condition.md. */
+/** Runs a table's deletions by condition, and those that an earlier sequencer left. See journal/decisions/deleting-by-condition.md. */
 public final class Deletions {
 
     /** A deletion holds up compaction and cleanup, so one that keeps failing is given up. */

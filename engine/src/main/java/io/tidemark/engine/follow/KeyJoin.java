@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 
 /**
  * Applies a census's equality deletes with one read of each file, however many keys they have. Their keys are shuffled by hash,
- * and so are those of the rows that pass a filter of them. Each range is then joined by itself (journal/verifying-in-one-pass.md).
+ * and so are those of the rows that pass a filter of them. Each range is then joined by itself (journal/decisions/verifying-in-one-pass.md).
  */
 final class KeyJoin {
     private static final int MOST_FILES_PER_TASK = 256;

@@ -35,7 +35,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Chooses the dead rows whose entries a rewrite of one run leaves out. It is for files that stay in the table: imported and
- * followed ones, and those that compaction has failed to rewrite in time. See journal/entries-of-erased-rows.md.
+ * followed ones, and those that compaction has failed to rewrite in time. See journal/decisions/entries-of-erased-rows.md.
  */
 record EntryErasure(Term term, TableState state, Index index, Run run, Effort effort) {
     /** Bounds the mask that each worker holds, at about two bytes a row. The rest is left to the next rewrite. */

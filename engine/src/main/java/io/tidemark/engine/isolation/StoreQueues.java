@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * A server's watch on the queues that commits would wait in. A worker cannot time them itself, since its own load would
- * hide them or pass for them (journal/steering-by-the-queue.md).
+ * hide them or pass for them (journal/decisions/steering-by-the-queue.md).
  */
 public final class StoreQueues {
     private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);

@@ -12,7 +12,7 @@ import java.util.function.Function;
 /** A worker's limit at each endpoint where some server's commits could wait. */
 public final class WorkerLimits {
     private static final long NEWS_LIFE_NANOS = Duration.ofSeconds(3).toNanos();
-    /** One nearly fills a disk, and a commit's sync waits for all of them (journal/yielding-to-ingest.md). */
+    /** One nearly fills a disk, and a commit's sync waits for all of them (journal/decisions/yielding-to-ingest.md). */
     private static final int WRITES_AT_A_DISK = 2;
 
     private record News(Function<String, Optional<Room>> roomAt, long untilNanos) {}

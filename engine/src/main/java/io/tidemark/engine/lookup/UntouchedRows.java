@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Shows that the tail cannot supersede a row, without the row's key and without waiting for settling. The row's entry in the
  * record-key index has its key's hash, so it is enough that a probe of all the tail's hashes does not find that entry.
- * See journal/counting-beside-the-tail.md.
+ * See journal/decisions/counting-beside-the-tail.md.
  */
 final class UntouchedRows {
     private static final Logger LOG = LoggerFactory.getLogger(UntouchedRows.class);

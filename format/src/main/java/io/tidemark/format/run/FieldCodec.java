@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a block's keys field by field, each in the form that suits its values there. Not safe to share. See
- * journal/covering-entries-by-field.md.
+ * journal/decisions/covering-entries-by-field.md.
  *
  * <pre>
  * fields = count:u16 field*

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Ways in which other systems' logs have lost or doubled a commit. See journal/faults-of-other-systems.md. */
+/** Ways in which other systems' logs have lost or doubled a commit. See journal/decisions/faults-of-other-systems.md. */
 class LogReportsTest {
     /** With no key, a second commit of a row would show. */
     private static final Schema APPENDING = Story.schema(List.of(), "id int", "tag string");

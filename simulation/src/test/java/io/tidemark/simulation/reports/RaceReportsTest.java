@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Races between a build and writers or upkeep that other systems have lost. See journal/faults-of-other-systems.md. */
+/** Races between a build and writers or upkeep that other systems have lost. See journal/decisions/faults-of-other-systems.md. */
 @Tag("slow")
 class RaceReportsTest {
     enum Replacement {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Values that other systems' indexes have got wrong. See journal/faults-of-other-systems.md. */
+/** Values that other systems' indexes have got wrong. See journal/decisions/faults-of-other-systems.md. */
 class ValueReportsTest {
     @ParameterizedTest
     @EnumSource

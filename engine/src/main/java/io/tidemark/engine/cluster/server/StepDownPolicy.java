@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stands a server down while a store fails it, or keeps it waiting, and serves another server well. If the store treats
  * all alike, a takeover would gain nothing. Only a well server vouches for itself, so they never all stand down.
- * A busy store is quick for some requests and slow for others, so one comparison proves nothing: see journal/limping-stores.md.
+ * A busy store is quick for some requests and slow for others, so one comparison proves nothing: see journal/decisions/limping-stores.md.
  */
 final class StepDownPolicy {
     static final Duration INTERVAL = Duration.ofMillis(500);

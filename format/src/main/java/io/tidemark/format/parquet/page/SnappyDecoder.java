@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Decompresses Snappy. Keys compress to millions of short literals and copies, and the library calls a routine or
- * mispredicts a branch for most of them. Here they move as whole words. See journal/other-writers-files.md.
+ * mispredicts a branch for most of them. Here they move as whole words. See journal/decisions/other-writers-files.md.
  *
  * <pre>
  * stream  = size:varint {literal | copy}

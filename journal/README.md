@@ -1,0 +1,576 @@
+# The journal
+
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks.
+An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
+
+- [Building an index](#building-an-index)
+- [Commits and the log](#commits-and-the-log)
+- [Keys, settling and compaction](#keys-settling-and-compaction)
+- [Lookups](#lookups)
+- [Following Iceberg and Delta tables](#following-iceberg-and-delta-tables)
+- [Iceberg clients and connectors](#iceberg-clients-and-connectors)
+- [Imports, input and output](#imports-input-and-output)
+- [Parquet and the formats of runs](#parquet-and-the-formats-of-runs)
+- [Stores, damage and repair](#stores-damage-and-repair)
+- [Cleanup, retention and erasure](#cleanup-retention-and-erasure)
+- [Memory and scale](#memory-and-scale)
+- [Nodes, failover and upgrades](#nodes-failover-and-upgrades)
+- [Tests, benchmarks and the code](#tests-benchmarks-and-the-code)
+
+## Building an index
+
+**Decisions**
+
+- [Builds raised commit p99 on one machine](decisions/builds-raised-commit-p99.md)
+- [Closing beside large commits](decisions/closing-beside-large-commits.md)
+- [Compaction across a plan](decisions/compaction-across-a-plan.md)
+- [Covering entries by field](decisions/covering-entries-by-field.md)
+- [Covering indexes](decisions/covering-indexes.md)
+- [Index entries name rows of immutable files](decisions/entries-name-immutable-files.md)
+- [A fresh worker's first build](decisions/first-build.md)
+- [Footers are read once](decisions/footers-are-read-once.md)
+- [Index terms](decisions/index-terms.md)
+- [Isolation in place of steering](decisions/isolation.md)
+- [One pass for several builds](decisions/one-pass-for-several-builds.md)
+- [One run by key, for 30 billion rows](decisions/one-run-by-key.md)
+- [One sidecar for each part](decisions/one-sidecar-for-each-part.md)
+- [Repairing a large run, and resuming its merge](decisions/repairing-and-resuming-large-runs.md)
+- [The shape of the backfill](decisions/shape-of-the-backfill.md)
+- [Sharing a prefix with writers](decisions/sharing-a-prefix-with-writers.md)
+- [Sorting keys](decisions/sorting-keys.md)
+- [Steering by the queue](decisions/steering-by-the-queue.md)
+- [Steering the pace](decisions/steering-the-pace.md)
+- [Verifying and counting duplicates at any size](decisions/verifying-at-any-size.md)
+- [Verifying in one pass](decisions/verifying-in-one-pass.md)
+- [What entries cost a write](decisions/what-entries-cost-a-write.md)
+- [How background work yields to ingest](decisions/yielding-to-ingest.md)
+
+**Bugs**
+
+- [A build stayed `closing` for ever](bugs/a-build-stayed-closing-for-ever.md)
+- [A build took the only slot](bugs/a-build-took-the-only-slot.md)
+- [A cached shard got a healthy worker set aside](bugs/a-cached-shard-got-a-healthy-worker-set-aside.md)
+- [A limit did not slow a running build](bugs/a-limit-did-not-slow-a-running-build.md)
+- [A limit that was adjusted often stopped a build](bugs/a-wavering-limit-stopped-a-build.md)
+- [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
+- [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
+- [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
+- [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
+
+## Commits and the log
+
+**Decisions**
+
+- [A commit in two round trips](decisions/a-commit-in-two-round-trips.md)
+- [Challenging drops and creations](decisions/challenging-drops-and-creations.md)
+- [Checkpoints and listings that grow with the table](decisions/checkpoints-and-listings.md)
+- [What grows in 140,000 commits](decisions/growth-with-commits.md)
+- [Late copies of requests](decisions/late-copies-of-requests.md)
+- [Late requests that name no table](decisions/late-requests-that-name-no-table.md)
+- [The day's receipts leave the heap](decisions/the-days-receipts.md)
+- [The timeline lives on the object store](decisions/timeline-on-the-object-store.md)
+
+**Bugs**
+
+- [A commit that landed got 400](bugs/a-commit-that-landed-got-400.md)
+- [A creation that never got its name kept its rows](bugs/a-creation-that-never-got-its-name.md)
+- [A log that was cut back needed objects that cleanup had deleted](bugs/a-cut-back-log-needed-deleted-objects.md)
+- [A deposed sequencer filled a lost fence](bugs/a-deposed-sequencer-filled-a-lost-fence.md)
+- [A deposed sequencer's slot was believed after a boundary was lost](bugs/a-deposed-sequencers-slot-was-believed.md)
+- [A drop forgot its last requests, and a fast clock forgot them all](bugs/a-drop-forgot-its-last-requests.md)
+- [A drop saves no request ids if all of a table's receipts are archived](bugs/a-drop-saves-no-requests-if-all-receipts-are-archived.md)
+- [A dropped table acknowledged its successor's commit](bugs/a-dropped-table-acknowledged-its-successors-commit.md)
+- [A half-closing client gets 503 after a rejection](bugs/a-half-closing-client-gets-503.md)
+- [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
+- [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)
+- [A late creation outlasted 16 tables of its name](bugs/a-late-creation-outlasted-16-tables.md)
+- [A late drop ignored what its sender saw](bugs/a-late-drop-ignored-what-its-sender-saw.md)
+- [A lost boundary hid a trim for a second](bugs/a-lost-boundary-hid-a-trim-for-a-second.md)
+- [A lost first slot took its table's name for good](bugs/a-lost-first-slot-took-the-name.md)
+- [A lost slot was taken for the log's end](bugs/a-lost-slot-was-taken-for-the-end.md)
+- [A repeat got 400, and a forwarded copy then committed](bugs/a-refused-repeat-and-a-forwarded-copy.md)
+- [A reload was taken for a late copy](bugs/a-reload-was-taken-for-a-late-copy.md)
+- [A repeat was refused by its own server](bugs/a-repeat-was-refused-by-its-own-server.md)
+- [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
+- [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
+- [An upload outlived the ids that it used](bugs/an-upload-outlived-the-ids-that-it-used.md)
+- [Commands guessed their outcome](bugs/commands-guessed-their-outcome.md)
+- [Empty replies of type HTML stopped every write](bugs/empty-replies-of-type-html-stopped-writes.md)
+- [One slow request stretched a locked step](bugs/one-slow-request-stretched-a-locked-step.md)
+- [Receipts of files grew for good](bugs/receipts-grew-for-good.md)
+- [Request ids merged, or were ignored](bugs/request-ids-merged-or-were-ignored.md)
+
+## Keys, settling and compaction
+
+**Decisions**
+
+- [Counting beside the tail](decisions/counting-beside-the-tail.md)
+- [Deleting by condition](decisions/deleting-by-condition.md)
+- [Duplicate keys of a first import](decisions/duplicate-keys-of-a-first-import.md)
+- [Reporting the duplicate keys of a first import](decisions/reporting-duplicate-keys.md)
+- [Settling: read every key, or ask the index](decisions/settling.md)
+- [Settling by key](decisions/settling-by-key.md)
+- [The tail](decisions/the-tail.md)
+- [Maintenance in terms of 20 seconds](decisions/upkeep-in-short-terms.md)
+
+**Bugs**
+
+- [A follower of a keyed table had no past](bugs/a-follower-of-a-keyed-table-had-no-past.md)
+- [A worker that hung on its range stopped settling](bugs/a-hung-keeper-stopped-settling.md)
+- [An incremental scan of exactly one upsert was empty](bugs/a-scan-of-one-upsert-was-empty.md)
+- [Compaction could add debt](bugs/compaction-added-debt.md)
+- [Duplicate keys were counted before earlier writes were settled](bugs/duplicates-were-counted-before-settling.md)
+
+## Lookups
+
+**Decisions**
+
+- [Arrow replies and descending order](decisions/arrow-replies.md)
+- [Cache keys name their origin](decisions/cache-keys.md)
+- [Lookups on a slow or small store](decisions/cold-lookups.md)
+- [Fresh reads with no store](decisions/fresh-reads-with-no-store.md)
+- [Serving HTTP: one thread a request, replies that cannot end by accident, and memory in pools](decisions/http-serving.md)
+- [Lookups under ingest](decisions/lookups-under-ingest.md)
+- [Stored maps of other writers' pages](decisions/maps-of-pages.md)
+- [Getting to 5,000 lookups a second](decisions/point-lookups.md)
+- [Why Spark scans a range of days more slowly on our own tables](decisions/scans-of-days.md)
+- [Slow spots of everyday operations](decisions/slow-spots-of-everyday-operations.md)
+
+**Bugs**
+
+- [A large count waited a second for a frozen sequencer](bugs/a-count-waited-for-a-frozen-sequencer.md)
+- [A covered lookup of many values in address order read data files](bugs/a-covered-list-by-address-read-data.md)
+- [A covered lookup in address order read data files](bugs/a-covered-lookup-by-address-read-data.md)
+- [A frequent value in index order took quadratic time](bugs/a-frequent-value-in-order-was-quadratic.md)
+- [A lookup failed on a run that it had just had discarded](bugs/a-lookup-failed-on-a-run-that-it-had-discarded.md)
+- [A read by time reached the next table of its name](bugs/a-read-by-time-reached-the-next-table.md)
+- [A read by time went by the wrong clock](bugs/a-read-by-time-went-by-the-wrong-clock.md)
+- [One slow reader of a scan got other clients' lookups refused](bugs/a-slow-scan-got-lookups-refused.md)
+- [A slower clock changed a read by time](bugs/a-slower-clock-changed-a-read-by-time.md)
+- [An added column ended a resumed read](bugs/an-added-column-ended-a-resumed-read.md)
+- [An empty reply counted as done, and a gateway's 404 as absent](bugs/an-empty-reply-counted-as-done.md)
+- [An error was read as a row](bugs/an-error-was-read-as-a-row.md)
+- [One time gave two instants](bugs/one-time-gave-two-instants.md)
+- [Repeated takeovers had reads refused](bugs/takeovers-had-reads-refused.md)
+- [Reads that waited for settling took every place of a server](bugs/waiting-reads-took-every-place.md)
+
+## Following Iceberg and Delta tables
+
+**Decisions**
+
+- [A source is a stream of changes](decisions/a-source-is-a-stream-of-changes.md)
+- [Equality deletes at the customer's rate](decisions/equality-deletes-at-the-customers-rate.md)
+- [Following an Iceberg table](decisions/following-a-table.md)
+- [Following Delta through the Iceberg follower](decisions/following-delta.md)
+- [Ordinary tables and catalogs could not be followed](decisions/real-catalogs-and-real-tables.md)
+- [The backlog of a followed build](decisions/the-backlog-of-a-followed-build.md)
+
+**Bugs**
+
+- [A brief denial expired followed snapshots](bugs/a-brief-denial-expired-followed-snapshots.md)
+- [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
+- [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
+- [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
+- [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
+- [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
+- [A moved source kept its deleted rows](bugs/a-moved-source-kept-its-deleted-rows.md)
+- [A replaced source failed its indexes for good](bugs/a-replaced-source-failed-its-indexes.md)
+- [Time travel lost rows after a partition column was retyped](bugs/a-retyped-partition-column-lost-rows.md)
+- [A reused path kept its old entries](bugs/a-reused-path-kept-its-old-entries.md)
+- [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
+- [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
+- [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
+- [Ordinary changes stopped following or planning for good](bugs/ordinary-changes-stopped-following.md)
+
+## Iceberg clients and connectors
+
+**Decisions**
+
+- [A plugin for Trino](decisions/a-plugin-for-trino.md)
+- [Another look at the open faults of Iceberg clients](decisions/another-look-at-the-faults-of-iceberg-clients.md)
+- [Appends that rest on a read](decisions/appends-that-rest-on-a-read.md)
+- [Copies that every reader gets right](decisions/copies-that-every-reader-gets-right.md)
+- [Files whose life is not their table's](decisions/files-that-two-parties-rely-on.md)
+- [Flink writes beside other writers](decisions/flink-beside-other-writers.md)
+- [Flink's lookup join](decisions/flinks-lookup-join.md)
+- [Iceberg manifests are written on demand, and not for clients that plan on the server](decisions/iceberg-manifests-on-demand.md)
+- [Incremental Iceberg readers get their rows or an error](decisions/incremental-iceberg-readers.md)
+- [One planner for own and followed tables](decisions/one-planner.md)
+- [Plans for connectors](decisions/plans-for-connectors.md)
+- [Plans that hold the rows, not the files](decisions/plans-of-rows.md)
+- [Spark gets rows from the index, in the optimizer's last rule](decisions/spark-extension.md)
+- [The Python client](decisions/the-python-client.md)
+- [Where the catalog refuses because a client would be silently wrong](decisions/what-iceberg-clients-get-wrong.md)
+
+**Bugs**
+
+- [Spark's cached table lacked a partition spec](bugs/a-cached-table-lacked-a-spec.md)
+- [A changelog from before the listed commits was empty](bugs/a-changelog-before-the-cut-was-empty.md)
+- [A client deleted the files of its commit](bugs/a-client-deleted-the-files-of-its-commit.md)
+- [A client denied the table that it had made through a server of 0.3.0](bugs/a-client-denied-its-own-table.md)
+- [An imported file can change after its plan](bugs/a-file-can-change-after-its-plan.md)
+- [A first plan failed on a stopping server](bugs/a-first-plan-failed-on-a-stopping-server.md)
+- [A frozen server holds a stream for 10 s](bugs/a-frozen-server-holds-a-stream.md)
+- [A large Iceberg commit was not copied](bugs/a-large-iceberg-commit-was-not-copied.md)
+- [A partition of NaN could not be planned](bugs/a-nan-partition-could-not-be-planned.md)
+- [A plan reused a delete file after a repair](bugs/a-plan-reused-a-delete-file-after-a-repair.md)
+- [A quiet table ended a Spark stream](bugs/a-quiet-table-ended-a-spark-stream.md)
+- [A renamed column failed or lost rows in plans](bugs/a-renamed-column-lost-rows-in-plans.md)
+- [A savepoint stopped a Flink upsert job for good](bugs/a-savepoint-stopped-a-flink-upsert-job.md)
+- [A scheduled Spark stream ends one retention after its first run](bugs/a-scheduled-spark-stream-ends-after-the-retention.md)
+- [A staged creation's files stayed for ever](bugs/a-staged-creations-files-stayed.md)
+- [The old versions of a staged creation's files stayed](bugs/a-staged-creations-old-versions-stayed.md)
+- [A stream from a shared time skipped commits](bugs/a-stream-from-a-shared-time-skipped-commits.md)
+- [A stream was told to purge again](bugs/a-stream-was-told-to-purge-again.md)
+- [A time gave an unpublished snapshot](bugs/a-time-gave-an-unpublished-snapshot.md)
+- [A widened partition column failed time travel](bugs/a-widened-partition-failed-time-travel.md)
+- [Alerts missed the first damage, and Iceberg's commits](bugs/alerts-missed-first-damage-and-iceberg-commits.md)
+- [An empty append hangs a stream that plans asynchronously](bugs/an-empty-append-hangs-an-async-stream.md)
+- [An export took a path's value from a damaged manifest](bugs/an-export-took-a-path-value-from-a-damaged-manifest.md)
+- [An index narrowed a followed table's plan too far](bugs/an-index-narrowed-a-plan-too-far.md)
+- [An infinity hid a list with zero from its guard](bugs/an-infinity-hid-a-list-with-zero.md)
+- [An Iceberg table with both zeros in one partition was refused](bugs/both-zeros-in-one-partition.md)
+- [`CREATE TABLE AS` dropped the period of erasure](bugs/create-table-as-dropped-the-period-of-erasure.md)
+- [Engines read a file in their own ways](bugs/engines-read-a-file-in-their-own-ways.md)
+- [`export` called a sound table damaged](bugs/export-called-a-sound-table-damaged.md)
+- [An export failed on a deleted row](bugs/export-failed-on-a-deleted-row.md)
+- [Export gave wrong rows with status 0](bugs/export-gave-wrong-rows-with-status-0.md)
+- [Files under an Iceberg table's data path were imported as they lay](bugs/files-under-an-iceberg-data-path-were-imported.md)
+- [Flink dropped -0.0 in a followed table](bugs/flink-dropped-a-followed-negative-zero.md)
+- [Flink dropped -0.0](bugs/flink-dropped-negative-zero.md)
+- [Flink fails on a decimal literal](bugs/flink-fails-on-a-decimal-literal.md)
+- [Flink was taken for Spark, and dropped -0.0](bugs/flink-was-taken-for-spark.md)
+- [Flink's delete files outlasted a purge](bugs/flinks-delete-files-outlasted-a-purge.md)
+- [The guards for Iceberg clients failed open](bugs/guards-for-iceberg-clients-failed-open.md)
+- [After a log was cut back, Iceberg clients got the commit that was given up](bugs/iceberg-files-of-a-lost-history-were-reused.md)
+- [Iceberg's generic reader swapped columns](bugs/icebergs-generic-reader-swapped-columns.md)
+- [Time travel missed infinities once a float's name belonged to a double](bugs/infinities-were-missed-once-a-name-was-used-again.md)
+- [Iceberg Java missed rows by manifests](bugs/java-missed-rows-by-manifests.md)
+- [Manifests named instants as snapshots](bugs/manifests-named-instants-as-snapshots.md)
+- [One appended NaN blocked a table](bugs/one-appended-nan-blocked-a-table.md)
+- [Plans got 500 from a server that was merely away](bugs/plans-got-500-from-a-server-that-was-away.md)
+- [Plans of a followed table missed rows](bugs/plans-of-a-followed-table-missed-rows.md)
+- [Polars failed on a shared delete file](bugs/polars-failed-on-a-shared-delete-file.md)
+- [Polars failed on any filter](bugs/polars-failed-on-any-filter.md)
+- [PyIceberg missed a NaN by manifests](bugs/pyiceberg-missed-a-nan-by-manifests.md)
+- [PyIceberg skipped a row group of zeros](bugs/pyiceberg-skipped-a-row-group-of-zeros.md)
+- [PyIceberg's infinite literal was refused](bugs/pyicebergs-infinite-literal-was-refused.md)
+- [PyIceberg's overwrite of a path's 0 only appended](bugs/pyicebergs-overwrite-only-appended.md)
+- [Readers got a manifest list that was cut short](bugs/readers-got-a-cut-manifest-list.md)
+- [Iceberg's readers passed our missing manifests](bugs/readers-passed-our-missing-manifests.md)
+- [Repair failed on a table that Iceberg cannot describe](bugs/repair-failed-where-iceberg-has-no-view.md)
+- [Row lineage has no place in a plan](bugs/row-lineage-has-no-place-in-a-plan.md)
+- [A table that was made again or restored reused snapshot ids](bugs/snapshot-ids-came-again.md)
+- [Spark missed a negative zero in a path](bugs/spark-missed-a-negative-zero-in-a-path.md)
+- [Spark's infinite literal failed](bugs/sparks-infinite-literal-failed.md)
+- [Spark's purge deleted a followed table's source](bugs/sparks-purge-deleted-a-followed-source.md)
+- [Stock readers took values from damaged pages](bugs/stock-readers-took-values-from-damaged-pages.md)
+- [The guard against an Iceberg table's data folder had gaps](bugs/the-guard-of-iceberg-folders-had-gaps.md)
+- [Time travel lost the guards of a renamed column](bugs/time-travel-lost-the-guards-of-a-renamed-column.md)
+- [A filter on an earlier snapshot met today's partitions](bugs/time-travel-met-todays-partitions.md)
+
+## Imports, input and output
+
+**Decisions**
+
+- [A take-in by steps](decisions/a-take-in-by-steps.md)
+- [A take-in reads footers](decisions/a-take-in-reads-footers.md)
+- [An import keeps its footers](decisions/an-import-keeps-its-footers.md)
+- [CSV that round-trips](decisions/csv-that-round-trips.md)
+- [Input that could mean two things](decisions/input-that-could-mean-two-things.md)
+- [Large imports beside writers](decisions/large-imports-beside-writers.md)
+- [Sums soon after a take-in](decisions/sums-soon-after-a-take-in.md)
+- [Text that is not UTF-8](decisions/text-that-is-not-utf8.md)
+
+**Bugs**
+
+- [A broken page of numbers was imported](bugs/a-broken-page-of-numbers-was-imported.md)
+- [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
+- [A flipped bit in an imported file gave another value](bugs/a-flipped-bit-in-an-import-gave-another-value.md)
+- [A float condition was rounded](bugs/a-float-condition-was-rounded.md)
+- [A hash in a file's name passed the import's guard](bugs/a-hash-in-a-name-passed-the-import-guard.md)
+- [A header with no letter or digit ran into the rows](bugs/a-header-of-signs-ran-into-the-rows.md)
+- [A CSV header with no place for our mark was taken for ours](bugs/a-header-with-no-mark-was-taken-for-ours.md)
+- [A CSV row that waited for its header was not counted](bugs/a-held-csv-row-was-not-counted.md)
+- [A large import still holds commits](bugs/a-large-import-still-holds-commits.md)
+- [A long imported key could not be deleted](bugs/a-long-imported-key-could-not-be-deleted.md)
+- [A missing locale changed keys](bugs/a-missing-locale-changed-keys.md)
+- [A name meant another column in an earlier snapshot](bugs/a-name-meant-another-column.md)
+- [A named file that its table had removed was imported](bugs/a-named-file-that-its-table-had-removed-was-imported.md)
+- [A new level of folders was passed over](bugs/a-new-level-of-folders-was-passed-over.md)
+- [A partition of a Delta table was imported with its removed files](bugs/a-partition-of-a-delta-table-was-imported.md)
+- [A reordered import cannot be told from a rotten copy](bugs/a-reordered-import-cannot-be-told-from-a-rotten-copy.md)
+- [A file called .tsv got commas](bugs/a-tsv-file-got-commas.md)
+- [A unit of durations was recorded for any field](bugs/a-unit-was-recorded-for-any-field.md)
+- [A write of durations failed in an upgrade](bugs/a-write-of-durations-failed-in-an-upgrade.md)
+- [An imported file disagreed with its partition](bugs/an-imported-file-disagreed-with-its-partition.md)
+- [Other programs' CSV lost apostrophes](bugs/csv-lost-apostrophes.md)
+- [One duration became two numbers, by pandas' two engines](bugs/durations-from-two-pandas-engines.md)
+- [Durations that came through `write` mixed units](bugs/durations-from-write-mixed-units.md)
+- [Durations locked in a wrong unit](bugs/durations-locked-in-a-wrong-unit.md)
+- [Durations mixed behind a first file of nulls](bugs/durations-mixed-behind-a-file-of-nulls.md)
+- [Durations mixed in a column that was added](bugs/durations-mixed-in-an-added-column.md)
+- [fastparquet's values that look like further folders were cut](bugs/fastparquet-values-that-look-like-folders.md)
+- [fastparquet's values were cut at a slash](bugs/fastparquet-values-were-cut-at-a-slash.md)
+- [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
+- [Times of day from 0.1.0 mixed their units](bugs/old-times-of-day-mixed-their-units.md)
+- [Ordinary folders were refused or got another type](bugs/ordinary-folders-were-refused-or-retyped.md)
+- [Our own CSV asked for an option](bugs/our-own-csv-asked-for-an-option.md)
+- [`--output` lost lines and modes](bugs/output-files-lost-lines-and-modes.md)
+- [Paths gave other values than their writer meant](bugs/paths-gave-other-values.md)
+- [Quotes alone did not show whose CSV it was](bugs/quotes-alone-did-not-show-whose-csv-it-was.md)
+- [Times of day that had all been replaced were refused for good](bugs/replaced-times-of-day-were-refused-for-good.md)
+- [Quotes, spaces and charsets were misread](bugs/text-files-were-misread.md)
+- [Types that only a note or a name shows](bugs/types-that-only-notes-show.md)
+- [Files that could never be read got in](bugs/unreadable-files-got-in.md)
+- [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
+
+## Parquet and the formats of runs
+
+**Decisions**
+
+- [One key encoding, with nothing added to the last column](decisions/key-encoding.md)
+- [Other writers' files](decisions/other-writers-files.md)
+- [Our own Parquet pages](decisions/parquet-pages.md)
+- [Parquet scans of a wide table killed the server](decisions/parquet-scans-of-a-wide-table.md)
+
+**Bugs**
+
+- [A small, wide file took a request for each chunk](bugs/a-small-wide-file-took-a-request-for-each-chunk.md)
+- [A flipped bit in an offset index gave another row's values](bugs/an-offset-index-gave-another-rows-values.md)
+- [Lookups as Parquet were not counted](bugs/lookups-as-parquet-were-not-counted.md)
+- [Polars could not read our Parquet](bugs/polars-could-not-read-our-parquet.md)
+- [Checking foreign values at import](bugs/values-that-a-footer-hides.md)
+
+## Stores, damage and repair
+
+**Decisions**
+
+- [Evidence before what cannot be undone](decisions/evidence-before-what-cannot-be-undone.md)
+- [Telling that a data file is still the same](decisions/file-identity.md)
+- [A visible object in the folder store must be durable](decisions/folder-store-durability.md)
+- [Stores that limp](decisions/limping-stores.md)
+- [How puts are sent to S3](decisions/s3-requests.md)
+- [Stores that are away or lost](decisions/stores-that-are-away-or-lost.md)
+- [Twins of what records deletes](decisions/twins-of-what-records-deletes.md)
+- [Typed faults](decisions/typed-faults.md)
+
+**Bugs**
+
+- [A repair that could not end held up settling](bugs/a-blocked-repair-held-up-settling.md)
+- [A brief denial failed a build for good](bugs/a-brief-denial-failed-a-build.md)
+- [A brief denial let a sound file be given up](bugs/a-brief-denial-gave-up-a-sound-file.md)
+- [A checkpoint that wrote many keys twice never committed](bugs/a-checkpoint-that-wrote-many-keys-twice-never-committed.md)
+- [A cluster was started inside its store](bugs/a-cluster-was-started-inside-its-store.md)
+- [A copy of the main store deleted the live cluster's files](bugs/a-copy-of-the-main-store-deleted-live-files.md)
+- [A node of another store, or of a copy, took live work](bugs/a-copy-of-the-store-took-live-work.md)
+- [A damaged checkpoint stopped a whole log](bugs/a-damaged-checkpoint-stopped-a-whole-log.md)
+- [A brief denial of the cluster's own store failed a build](bugs/a-denial-to-workers-failed-a-build.md)
+- [A digest was taken of rotten bytes](bugs/a-digest-was-taken-of-rotten-bytes.md)
+- [A follower missed a slot that was lost at once](bugs/a-follower-missed-a-slot-lost-at-once.md)
+- [A frozen main store blocked a takeover beside a separate log store](bugs/a-frozen-main-store-blocked-a-takeover.md)
+- [A file that the workers could read was given up](bugs/a-give-up-asked-no-worker.md)
+- [A key lookup missed a live row after deletes were given up](bugs/a-key-lookup-missed-a-row-after-a-give-up.md)
+- [A file that S3 denies for good could not be given up](bugs/a-locked-file-could-not-be-given-up.md)
+- [A lone registered file never got a digest](bugs/a-lone-registered-file-got-no-digest.md)
+- [A lost file made settling read all its missed keys every minute](bugs/a-lost-file-made-settling-read-its-missed-keys-again.md)
+- [A lost file slowed a table's builds](bugs/a-lost-file-slowed-builds.md)
+- [One lost key set made a keyed table unreadable for good](bugs/a-lost-key-set-ended-a-table.md)
+- [A lost layout was replaced by another](bugs/a-lost-layout-was-replaced.md)
+- [A lost list hid replaced files from a purge](bugs/a-lost-list-hid-replaced-files.md)
+- [A merge could take a lost history's receipt](bugs/a-merge-took-a-lost-historys-receipt.md)
+- [A new node started a cluster on a mount point](bugs/a-new-node-started-on-a-mount-point.md)
+- [A plain repair brought a deleted row back](bugs/a-plain-repair-undid-a-delete.md)
+- [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
+- [A repeat undid the return to an earlier limit](bugs/a-repeat-undid-a-restored-limit.md)
+- [A restore could not choose its stores again](bugs/a-restore-could-not-choose-again.md)
+- [The runbook's restore left a rotten object in place](bugs/a-restore-left-a-rotten-object.md)
+- [A restore used instants again](bugs/a-restore-uses-instants-again.md)
+- [A restored job missed its commit of the first release](bugs/a-restored-job-missed-its-commit-of-the-first-release.md)
+- [A restored folder store was readable by all users](bugs/a-restored-store-was-readable-by-all.md)
+- [A rotten delete file for Iceberg readers was never mended](bugs/a-rotten-delete-file-was-never-mended.md)
+- [A rotten output lost its inputs](bugs/a-rotten-output-lost-its-inputs.md)
+- [A second give-up killed the newer version of a row](bugs/a-second-give-up-killed-the-newer-row.md)
+- [A second `cluster up` forgot `--store`](bugs/a-second-up-forgot-the-store.md)
+- [A slow upload through a proxy was given up again and again](bugs/a-slow-upload-was-given-up-again-and-again.md)
+- [A snapshot of a disk passed for the main store](bugs/a-snapshot-passed-for-the-main-store.md)
+- [A timeout made a sound vector count as lost](bugs/a-timeout-made-a-vector-count-as-lost.md)
+- [A trial took the live stores when only a worker had been upgraded](bugs/a-trial-took-live-stores-beside-an-upgraded-worker.md)
+- [A worker that ran through a restore left a superseded row alive](bugs/a-worker-remembered-a-lost-history.md)
+- [A backup of several stores from 0.3.0 could not move](bugs/an-old-backup-could-not-move.md)
+- [A descriptor from a backup led back to the old log](bugs/an-old-descriptor-led-back-to-the-old-log.md)
+- [An old worker let unreadable text in](bugs/an-old-worker-let-unreadable-text-in.md)
+- [An output that was not there was recorded](bugs/an-output-that-was-not-there-was-recorded.md)
+- [An unmounted folder took commits](bugs/an-unmounted-folder-took-commits.md)
+- [An upgrade from the first release lost rows](bugs/an-upgrade-from-the-first-release-lost-rows.md)
+- [Deletes were given up on the server's word](bugs/deletes-were-given-up-on-the-servers-word.md)
+- [Giving up the keys of rows undid later deletes](bugs/giving-up-keys-undid-other-deletes.md)
+- [A lost vector or shard of the delete log had no way out](bugs/lost-deletes-ended-a-table.md)
+- [Lost plain deletes have no second copy](bugs/lost-plain-deletes-have-no-second-copy.md)
+- [Lost receipts had no way out](bugs/lost-receipts-had-no-way-out.md)
+- [Lost block sums stayed lost](bugs/lost-sums-stayed-lost.md)
+- [MinIO locks a slot while a put's body is on its way](bugs/minio-locks-a-slot-during-a-put.md)
+- [MinIO with two pools let two conditional puts win](bugs/minio-with-two-pools-let-two-puts-win.md)
+- [One quick reply throttled a worker for good](bugs/one-quick-reply-throttled-for-good.md)
+- [One rotten object stopped all settling](bugs/one-rotten-object-stopped-all-settling.md)
+- [Receipts were given up on the server's word](bugs/receipts-were-given-up-on-the-servers-word.md)
+- [A repair deleted the only sound copy of compacted rows](bugs/repair-deleted-the-inputs-of-a-damaged-output.md)
+- [A plain repair passed over rot](bugs/repair-passed-over-rot.md)
+- [A repair refused a file that settling had left behind](bugs/repair-refused-a-file-that-settling-had-left-behind.md)
+- [The command refused a rotating token file](bugs/the-command-refused-a-rotating-token-file.md)
+- [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
+- [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
+
+## Cleanup, retention and erasure
+
+**Decisions**
+
+- [Cleanup lists and compares](decisions/cleanup-by-mark-and-sweep.md)
+- [Index entries of erased rows, in files that stay](decisions/entries-of-erased-rows.md)
+- [Erasure that says what it leaves, and imports that stay put](decisions/erasure.md)
+
+**Bugs**
+
+- [A build restarted the period of erasure](bugs/a-build-restarted-the-erasure-clock.md)
+- [A cut-off sequencer kept its table for 20 s](bugs/a-cut-off-sequencer-kept-its-table-for-20-s.md)
+- [A damaged manifest failed every purge](bugs/a-damaged-manifest-failed-every-purge.md)
+- [A failed index kept the value of a path](bugs/a-failed-index-kept-a-paths-value.md)
+- [A fast clock put off erasure](bugs/a-fast-clock-put-off-erasure.md)
+- [A fast clock's last stamp held the horizon](bugs/a-fast-clocks-last-stamp-held-the-horizon.md)
+- [A full store could not be cleaned](bugs/a-full-store-could-not-be-cleaned.md)
+- [A creation that was given up left its later files for ever](bugs/a-job-that-was-given-up-left-files-for-ever.md)
+- [A large merge put off erasure](bugs/a-large-merge-put-off-erasure.md)
+- [A punctual writer stopped all expiry](bugs/a-punctual-writer-stopped-expiry.md)
+- [A purge left erased rows on an idle table](bugs/a-purge-left-erased-rows-on-an-idle-table.md)
+- [A purge left files that clients cannot read](bugs/a-purge-left-files-that-clients-cannot-read.md)
+- [A purge left values in paths](bugs/a-purge-left-values-in-paths.md)
+- [A purge left the values of paths that no column took](bugs/a-purge-left-values-of-paths-that-no-column-took.md)
+- [A purge missed a killed writer's file](bugs/a-purge-missed-a-killed-writers-file.md)
+- [A purge missed a plan's copy from a lost history](bugs/a-purge-missed-a-lost-historys-copy.md)
+- [A purge sets a build's progress back](bugs/a-purge-sets-a-builds-progress-back.md)
+- [A restart made instants young again](bugs/a-restart-made-instants-young-again.md)
+- [A resting table kept its old versions](bugs/a-resting-table-kept-old-versions.md)
+- [A running build kept erased values](bugs/a-running-build-kept-erased-values.md)
+- [One wrong clock deleted the rows that a drop keeps](bugs/a-wrong-clock-deleted-a-drops-kept-rows.md)
+- [An unreadable file kept later rows' index values](bugs/an-unreadable-file-kept-index-values.md)
+- [`clean` freed nothing on a full store if the table had an index](bugs/clean-freed-nothing-beside-an-index.md)
+- [Cleanup deleted another program's files](bugs/cleanup-deleted-another-programs-files.md)
+- [An export in place kept bounds of UUIDs](bugs/in-place-exports-kept-uuid-bounds.md)
+- [The rows that a drop kept could not be read after a long tail](bugs/kept-rows-could-not-be-read.md)
+- [Manifests kept the deletes that had been given up](bugs/manifests-kept-the-deletes-that-were-given-up.md)
+- [One wrong clock expired fresh history](bugs/one-wrong-clock-expired-fresh-history.md)
+- [Restarts kept a client's uncommitted files](bugs/restarts-kept-uncommitted-files.md)
+- [Short terms starved erasure](bugs/short-terms-starved-erasure.md)
+- [The report forgot the first release's imports](bugs/the-report-forgot-the-first-releases-imports.md)
+- [The report left out the log](bugs/the-report-left-out-the-log.md)
+- [The report of a purge said to delete a live lake](bugs/the-report-said-to-delete-a-live-lake.md)
+- [The status page kept old news](bugs/the-status-page-kept-old-news.md)
+- [A plain repair expired all history during throttling](bugs/throttling-expired-all-history.md)
+
+## Memory and scale
+
+**Decisions**
+
+- [A thousand machines: a try that gave no figure](decisions/a-thousand-machines.md)
+- [Bounding memory by what is decoded](decisions/bounding-memory.md)
+- [Faults and verification at 30 billion rows](decisions/faults-at-full-size.md)
+- [Files in packed pages](decisions/files-in-packed-pages.md)
+- [Idle followed tables rest](decisions/idle-tables-rest.md)
+- [Limits on the way to a trillion rows](decisions/limits-on-the-way-to-a-trillion-rows.md)
+- [One tree of accounts for the heap](decisions/one-tree-of-accounts-for-the-heap.md)
+- [Tables that rest](decisions/resting-tables.md)
+- [No import may end a server](decisions/room-for-files.md)
+- [What broke as tables, commits and workers grew](decisions/scale-bottlenecks.md)
+- [What limited 3 billion rows on separate machines](decisions/separate-machines.md)
+- [The memory cases with ten times their rows](decisions/the-memory-cases-with-ten-times-their-rows.md)
+- [What grew faster than the workers](decisions/what-grew-with-the-workers.md)
+
+**Bugs**
+
+- [A build waited for a cache's memory](bugs/a-build-waited-for-a-caches-memory.md)
+- [A file too large for the heap stopped all settling](bugs/a-file-too-large-for-the-heap-stopped-settling.md)
+- [One file's deleted rows took up to 36 bytes of heap each](bugs/a-files-deletes-took-36-bytes-each.md)
+- [A growing heap stopped the server](bugs/a-growing-heap-stopped-the-server.md)
+- [A JSON body killed a server](bugs/a-json-body-killed-a-server.md)
+- [A large Iceberg upsert ran a server out of memory](bugs/a-large-iceberg-upsert-killed-a-server.md)
+- [A versioned bucket filled the sequencer's heap](bugs/a-versioned-bucket-filled-the-heap.md)
+- [An import of large pages ran out of memory](bugs/an-import-of-large-pages-ran-out-of-memory.md)
+- [Cleanup ran out of memory while it read outputs](bugs/cleanup-ran-out-of-memory-reading-outputs.md)
+- [Scans of huge values end a server that has cached large footers](bugs/huge-values-beside-cached-footers.md)
+- [An import of large footers killed each server in turn](bugs/large-footers-killed-every-server.md)
+- [Many deletes killed a worker](bugs/many-deletes-killed-a-worker.md)
+- [One lookup killed every server](bugs/one-lookup-killed-every-server.md)
+- [One request that outgrew the heap](bugs/one-request-that-outgrew-the-heap.md)
+- [Plans of a followed table filled the heap](bugs/plans-of-a-followed-table-filled-the-heap.md)
+- [Several tails filled a server](bugs/several-tails-filled-a-server.md)
+- [Sorters together killed a worker](bugs/sorters-together-killed-a-worker.md)
+
+## Nodes, failover and upgrades
+
+**Decisions**
+
+- [Access by table](decisions/access-by-table.md)
+- [Lookups that go on through a failover](decisions/failover-at-peak-load.md)
+- [Upgrading with no stop](decisions/feature-levels.md)
+- [Handing a table over](decisions/handing-over.md)
+- [Leaving a frozen server](decisions/leaving-a-frozen-server.md)
+- [Nodes before 0.4.0 are refused](decisions/nodes-before-0.4.md)
+- [A failure may be the worker's own](decisions/odd-workers.md)
+- [Passing the failover check](decisions/passing-the-failover-check.md)
+- [Restarting every node under a backlog of writers](decisions/restarting-under-load.md)
+- [Standing still for each write](decisions/standing-still.md)
+- [Tokens and callers](decisions/tokens-and-callers.md)
+
+**Bugs**
+
+- [A folder's hidden files broke its copy on S3](bugs/a-folders-hidden-files-broke-its-copy-on-s3.md)
+- [Behind one address, a frozen server held calls without end](bugs/a-frozen-server-held-calls-behind-one-address.md)
+- [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
+- [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
+- [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
+- [A server could not turn a copy down while its main store was away](bugs/a-server-could-not-turn-a-copy-down.md)
+- [A slow listing stopped a table](bugs/a-slow-listing-stopped-a-table.md)
+- [A starting node exited at a gateway's maintenance page](bugs/a-starting-node-left-at-a-maintenance-page.md)
+- [An Error ended a loop in silence](bugs/an-error-ended-a-loop-in-silence.md)
+- [An exiting node said nothing](bugs/an-exiting-node-said-nothing.md)
+- [A repeated delete was lost beside a worker of 0.3.0](bugs/an-old-worker-missed-a-revived-row.md)
+- [Thousands of half-sent requests that closed together stalled `/health`](bugs/closing-connections-stalled-health.md)
+- [`cluster up` took another cluster's server for its own](bugs/cluster-up-took-another-clusters-server.md)
+- [`cluster down` on a copied folder stopped the original](bugs/down-on-a-copied-folder-stopped-the-original.md)
+- [A table made in a server's first seconds got derived ids beside a running 0.3.0 server](bugs/ids-were-derived-beside-a-running-older-server.md)
+- [Killed nodes left objects in `probe/peers/`](bugs/killed-nodes-left-their-proofs.md)
+- [The Kubernetes workers could follow nothing](bugs/kubernetes-workers-could-follow-nothing.md)
+- [The status page showed another question's rows](bugs/the-status-page-showed-other-rows.md)
+- [Two clusters started in one folder](bugs/two-clusters-started-in-one-folder.md)
+- [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
+- [Urgent upkeep ran at low priority](bugs/urgent-upkeep-ran-at-low-priority.md)
+
+## Tests, benchmarks and the code
+
+**Decisions**
+
+- [A quick test loop](decisions/a-quick-test-loop.md)
+- [A second look at tests that were changed](decisions/a-second-look-at-changed-tests.md)
+- [The baseline](decisions/baseline.md)
+- [Benchmarks that check every answer](decisions/benchmarks-that-check.md)
+- [Assumptions checked against specifications](decisions/checked-against-specifications.md)
+- [Faults of other systems](decisions/faults-of-other-systems.md)
+- [Seams for the list of files and for index terms](decisions/seams-for-files-and-terms.md)
+- [Simulating the real code](decisions/simulating-the-real-code.md)
+- [Stacking the engine's packages](decisions/stacking-the-engine.md)
+- [A benchmark of the customer's table](decisions/the-customers-benchmark.md)
+- [What the fixes of losses cost](decisions/what-the-fixes-of-losses-cost.md)
+- [What the guards cost](decisions/what-the-guards-cost.md)
+
+**Bugs**
+
+- [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
+- [A test of closing passed by luck](bugs/a-test-of-closing-passed-by-luck.md)
+- [A test of even ranges failed now and then](bugs/a-test-of-even-ranges-failed-now-and-then.md)
+- [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)
+- [What the history check found](bugs/bugs-found-by-history-check.md)
+- [Bugs that the simulation found](bugs/bugs-found-by-simulation.md)
+- [Most new guards against loss had no mutation](bugs/guards-against-loss-had-no-mutations.md)
+- [Leads that got no fix](bugs/leads-that-got-no-fix.md)
+- [Tests raced with a running node](bugs/tests-raced-with-a-running-node.md)
+- [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
