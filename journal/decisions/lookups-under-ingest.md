@@ -14,7 +14,7 @@ So a core could answer 10,000 a second. For a p99 of 10 ms, fewer than one looku
 | A commit's keys and entries | 6.7 a second | The sequencer has read them a round trip before it commits. Busy servers wait there for them. |
 | A named file, which has no entries | Every 3 s | The sequencer tells of it before it reads its keys, which is four round trips ahead. |
 | A merged run | Two a second | A key in the tail needs none, since its entry is kept by file and row. For others the merge's inputs stand in. |
-| Deletes, and a compaction's run | Each minute | They are loaded whole, at once. Lookups do wait for that. |
+| Deletes, and a compaction's run | Each minute | They are loaded whole, at once. [Earlier deletes stand in](#the-stall-at-settling), but lookups do wait for the run. |
 | A followed table's files | Each commit | A lookup with a lag reads the last state whose news are loaded. |
 
 ## What each change gained
@@ -72,9 +72,30 @@ We had blamed the 512 threads for the rest of the loss, but the last line took 3
 
 Each new run checked over 800,000 answers, and none was wrong or failed. The old runs were stopped before their check.
 
-- **Uniform keys miss the goal.** Their window began about a minute into ingest, when the first settling and compaction are due. Before that, each second's p99 was 6 to 10 ms. Then it was hundreds for two to five seconds. We have no profile of that. Lookups that miss a deletion vector do not share its read, and much code is compiled again then.
+- **Uniform keys miss the goal.** Their window began about a minute into ingest, when the first settling and compaction are due. Before that, each second's p99 was 6 to 10 ms. Then it was hundreds for two to five seconds. That was before the next section's change.
 - **5,000 a core is missed.** With raw sockets and only the latest instant, a follower took 200 to 250 µs a lookup, without its compiler. The figure above also has commits, roll calls among three, and a fifth of the lookups at older instants.
 - **A kill misses 500 ms at this rate.** Reads then ask the store, and by arithmetic 512 places at 100 ms each allow each survivor just the 5,000 a second that it gets. At 200 a second the slowest took 478 ms. Waiting for the log's end without a place is the next thing to try.
+
+## The stall at settling
+
+We recorded one server of four cores with JFR, on the busy Xeon machine, at 2,500 uniform keys a second of 10 million rows. Its worker had two cores. Lookups waited for three things.
+
+1. **New deletes, three times in three seconds.** A round logs a shard, a review rewrites it, and a fold writes vectors. Every uniform key needs the new shard at once, where a hot key is in the tail. Our suspect, that lookups share no read of a vector, was the least of these, and a shared read is still a round trip.
+2. **The worker's seat on the panel.** A lone server seats a worker, which answered roll calls in up to 144 ms while it settled. After 100 ms, reads go to the store. Two or more servers seat no worker, so this is not what the three servers met.
+3. **The compiler, perhaps.** The worst second of the later run, with a p99 of 293 ms, had 282 deoptimizations. It came five seconds after the fold, so we take it for the first compaction.
+
+Settling and folding change no row. So exact lookups of a busy index now go by the log and vectors of the last state whose news are loaded, with the keys of every commit since. The instant, the files and the runs are still the fresh state's.
+The tail already kept settled keys for 2 s, which bounds this. Any event but a commit or a compaction ends it, and so does a commit that was settled before the server had loaded a state with it.
+Answering from the earlier state itself would be stale. Telling servers of shards before they are recorded (on paper) needs a new message, and has only one round trip's start on a load that takes two.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| Waits of over 10 ms for the log's head; for its blocks; for vectors | At least 324; 350; 73 | None came to 0.4 s in any second |
+| Their sum | At least 29 s | |
+| p99 of four windows of 15 s, ms | 7.1, 404, 29, 8.8 | 7.2, 72, 71, 5.6 |
+
+The last row owes much to the worker, which was slower in the first run, and nearly all waiting that is left is for the log's end. The later run checked 190,647 answers, and none was wrong.
+**So the goal is still missed on one server, and not measured again on three.** Three servers on five cores were overloaded from the start, which showed nothing. `BusyIndexTest` holds the loader's two requests, and counts none by lookups.
 
 ## Left
 

@@ -18,8 +18,26 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A table at one instant, as one state describes it. A later state describes the same rows with other objects. */
-public record TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
+/**
+ * A table at one instant, as one state describes it. A later state describes the same rows with other objects.
+ *
+ * @param vectorsOf an earlier state with the same delete log, whose vectors are read in place of those folded since
+ */
+public record TableView(
+        Readers readers,
+        Fanout fanout,
+        TableState state,
+        long instant,
+        Liveness liveness,
+        @Nullable TableState vectorsOf) {
+    public TableView(Readers readers, Fanout fanout, TableState state, long instant, Liveness liveness) {
+        this(readers, fanout, state, instant, liveness, null);
+    }
+
+    public TableView withVectorsOf(TableState earlier) {
+        return new TableView(readers, fanout, state, instant, liveness, earlier);
+    }
+
     /** Null if the state is too old for the tail. It holds at most {@code mostKeys}. */
     public static @Nullable TableView of(
             Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant) {
@@ -103,7 +121,16 @@ public record TableView(Readers readers, Fanout fanout, TableState state, long i
     @Nullable
     public DataFile file(long id) {
         DataFile file = state.file(id);
-        return file != null && file.visibleAt(instant) ? file : null;
+        return file != null && file.visibleAt(instant) ? beforeFolding(file) : null;
+    }
+
+    private DataFile beforeFolding(DataFile file) {
+        return vectorsOf != null
+                        && file.vector() != null
+                        && vectorsOf.file(file.id()) instanceof DataFile earlier
+                        && earlier.foldedThrough() < file.foldedThrough()
+                ? file.withDeletesOf(earlier)
+                : file;
     }
 
     /** Whether the file is in the table, and known to come from a commit that superseded its keys' earlier rows. */

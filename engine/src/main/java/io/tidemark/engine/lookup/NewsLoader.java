@@ -46,7 +46,7 @@ final class NewsLoader {
     private static final int MOST_FILES_OF_DEBT = 32;
 
     /** Lookups may go on with a state that has been left, or with its runs as {@link StandIns}. */
-    private static final Duration GRACE = Duration.ofSeconds(3);
+    static final Duration GRACE = Duration.ofSeconds(3);
 
     private static final Duration LOADED_STATE_KEPT_FOR = Duration.ofMinutes(1);
 
@@ -64,7 +64,7 @@ final class NewsLoader {
     private final BusyIndexes busy;
     private final long smallRunRows;
     private final AtomicBoolean looking = new AtomicBoolean();
-    private final AtomicReference<@Nullable TableState> loaded = new AtomicReference<>();
+    private final AtomicReference<@Nullable LoadedState> loaded = new AtomicReference<>();
     private volatile Seen seen = new Seen(0, Map.of());
 
     NewsLoader(Readers readers, TableSource source, BusyIndexes busy, long smallRunRows) {
@@ -96,7 +96,9 @@ final class NewsLoader {
 
     /** For a lookup that allows a followed table a lag: an earlier state within it whose news have been loaded, if there is one. */
     TableState loadedWithin(Duration lag, TableState fresh, String index) {
-        return loaded.get() instanceof TableState earlier
+        return fresh.following() != null
+                        && loaded.get() instanceof LoadedState last
+                        && last.state() instanceof TableState earlier
                         && earlier.instant() < fresh.instant()
                         && earlier.instant() >= Math.max(fresh.horizon(), source.oldestInstantWithin(lag))
                         && earlier.header().equals(fresh.header())
@@ -109,13 +111,20 @@ final class NewsLoader {
                 : fresh;
     }
 
+    @Nullable
+    LoadedState lastLoaded() {
+        return loaded.get();
+    }
+
     private void noteLoaded(TableState state) {
         long instant = state.instant();
-        loaded.updateAndGet(other -> other == null || other.instant() < instant ? state : other);
+        loaded.updateAndGet(
+                other -> other == null || other.state().instant() < instant ? new LoadedState(state) : other);
         readers.scheduler()
                 .after(
                         LOADED_STATE_KEPT_FOR,
-                        () -> loaded.updateAndGet(other -> other != null && other.instant() > instant ? other : null));
+                        () -> loaded.updateAndGet(
+                                other -> other != null && other.state().instant() > instant ? other : null));
     }
 
     static void attempt(Runnable work) {
@@ -149,11 +158,9 @@ final class NewsLoader {
             seen = new Seen(state.instant(), loads);
             Set<Load> left = new LinkedHashSet<>(before.values());
             loads.values().forEach(left::remove);
-            if (state.following() != null) {
-                var unused = CompletableFuture.allOf(
-                                loads.values().stream().map(Load::done).toArray(CompletableFuture<?>[]::new))
-                        .thenRun(() -> noteLoaded(state));
-            }
+            var unused = CompletableFuture.allOf(
+                            loads.values().stream().map(Load::done).toArray(CompletableFuture<?>[]::new))
+                    .thenRun(() -> noteLoaded(state));
             if (!left.isEmpty()) {
                 readers.scheduler()
                         .after(GRACE, () -> left.forEach(load -> load.values().withdraw()));

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -89,17 +90,19 @@ final class PartFeed {
         }
     }
 
-    private static void withdrawSettled(Deque<Prepared> prepared, TableState state) {
+    private void withdrawSettled(Deque<Prepared> prepared, TableState state) {
         Set<KeysRef> inTail = new HashSet<>();
         state.tail().commits().values().forEach(commit -> inTail.addAll(commit.parts()));
         long settled = TableView.settledInstant(state);
+        List<ReadCache> left = new ArrayList<>();
         for (Iterator<Prepared> each = prepared.iterator(); each.hasNext(); ) {
             Prepared part = each.next();
             if (part.seenAt() < settled && !inTail.contains(part.keys())) {
-                part.values().withdraw();
+                left.add(part.values());
                 each.remove();
             }
         }
+        readers.scheduler().after(NewsLoader.GRACE, () -> left.forEach(ReadCache::withdraw));
     }
 
     private void startToPrepare(ComingPart coming, Readers ahead) {

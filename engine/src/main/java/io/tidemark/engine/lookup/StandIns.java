@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Lets the lookups of a busy index go on with the cached inputs of a merge until its output is loaded. They have the same entries. */
 final class StandIns {
@@ -38,6 +39,12 @@ final class StandIns {
 
     void end(long index) {
         byIndex.remove(index);
+    }
+
+    /** Null unless the index is busy. */
+    @Nullable
+    LoadedState forDeletes(long index) {
+        return byIndex.containsKey(index) ? loader.lastLoaded() : null;
     }
 
     /** The state's index, or one that has some of its earlier runs. Cleanup may have taken those. */

@@ -320,10 +320,16 @@ public final class TableReader {
                         views.at(heavyDebt.awaitPayment(now, question.index().id(), instant), instant);
                 Index real = ready(view.state().index(question.index().id()));
                 Index searched = mayStandIn ? standIns.searched(view.state(), real) : real;
-                stoodIn = searched != real;
+                TableView judged = mayStandIn
+                                && question.ranges().allExact()
+                                && !question.needsNoValues()
+                                && standIns.forDeletes(real.id()) instanceof LoadedState loaded
+                        ? views.judgedBy(loaded, view)
+                        : view;
+                stoodIn = searched != real || judged != view;
                 return rows(
                         question,
-                        view,
+                        judged,
                         detour.around(view.state(), searched),
                         detour,
                         after,

@@ -2,6 +2,7 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.NoRoomException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Fanout;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
@@ -61,6 +62,21 @@ final class TableViews {
                 // Unlike the memory of reads, this does not come back in a moment, so the answer must not wait for it.
                 throw still.code().error(still.getMessage(), still);
             }
+        }
+    }
+
+    /** The same rows by the deletes of the loaded state, while the keys that have been settled since are held. Otherwise the view itself. */
+    TableView judgedBy(LoadedState loaded, TableView view) {
+        if (!(loaded.rewind(view.state()) instanceof TableState rewound)
+                || rewound.tail().keyCount() > mostTailKeys) {
+            return view;
+        }
+        try {
+            TableView earlier = TableView.of(readers, fanout, tail, mostTailKeys, rewound, view.instant());
+            return earlier == null ? view : earlier.withVectorsOf(loaded.state());
+        } catch (TidemarkException e) {
+            LOG.debug("The settled keys of table '{}' are not at hand, so its new deletes are read", rewound.name(), e);
+            return view;
         }
     }
 

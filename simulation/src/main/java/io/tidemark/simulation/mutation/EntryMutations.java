@@ -55,6 +55,11 @@ final class EntryMutations {
                     "Let some do",
                     new Edit("StandIns", "files.isEmpty() ? inputs : List.of()", "inputs")),
             new Mutation(
+                    "stand-in-deletes",
+                    "An earlier vector stands in for a new one only with the deletes that were folded since",
+                    "Take it for folded as far",
+                    new Edit("DataFile", "earlier.foldedThrough, earlier.vector", "foldedThrough, earlier.vector")),
+            new Mutation(
                     "entry-window",
                     "A full window of entries is followed by one that starts after its last entry",
                     "Start after its last key",

@@ -77,6 +77,11 @@ public record DataFile(
         return new DataFile(id, source, addedAt, part, removedAt, foldedThrough, grown, registered, upserted);
     }
 
+    public DataFile withDeletesOf(DataFile earlier) {
+        return new DataFile(
+                id, source, addedAt, part, removedAt, earlier.foldedThrough, earlier.vector, registered, upserted);
+    }
+
     public DataFile withFoldedThrough(long instant) {
         return new DataFile(id, source, addedAt, part, removedAt, instant, vector, registered, upserted);
     }

@@ -205,6 +205,12 @@ public record TableState(
                 following);
     }
 
+    public TableState with(Tail otherTail) {
+        return new TableState(
+                header, instant, horizon, leader, files, otherTail, indexes, pins, ledger, history, snapshots,
+                following);
+    }
+
     /** Whether work that is written under this pin can still be committed. */
     public boolean pinned(long pin) {
         Index index = indexes.get(pin);
