@@ -70,3 +70,6 @@ was wrong: the counters were a few lines each, and the tree and the shrinking ca
 - Tables' lists of files are bounded by `FileRoom`, against the smallest server's heap, and are in no account.
 - Neither are a worker's kept pieces, the values of `JobCache`, or the pages that builds and compactions read. Those readers have
   no end at which to give a claim back, so `HeapRoom` still asks the JVM.
+
+**The simulation shared one heap.** `DeterminismTest` then found a seed that failed only in a JVM that had run other tests. A simulated crash drops its threads, so their claims were never given back, which we take to be the cause.
+Code now gets the heap from its `Scheduler`, and each simulated process has its own. The same test found that a layout's claim took its id from the JVM, and so differed between runs with several stores.

@@ -21,7 +21,7 @@ public final class HeapGate {
         }
         HeapRoom room = new HeapRoom(user);
         room.refuseIfItCanNeverFit(bytes);
-        return during(scheduler, Heap.OF_PROCESS.claim(HeapAccount.BULK), bytes, () -> {
+        return during(scheduler, scheduler.heap().claim(HeapAccount.BULK), bytes, () -> {
             room.take(bytes);
             return work.get();
         });

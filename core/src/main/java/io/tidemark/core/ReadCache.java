@@ -34,7 +34,7 @@ public final class ReadCache {
     private final @Nullable Set<CacheKey> ahead;
 
     public ReadCache(Scheduler scheduler, long budgetBytes) {
-        this(scheduler, budgetBytes, Heap.OF_PROCESS);
+        this(scheduler, budgetBytes, scheduler.heap());
     }
 
     ReadCache(Scheduler scheduler, long budgetBytes, Heap heap) {

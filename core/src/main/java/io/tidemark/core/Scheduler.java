@@ -117,6 +117,11 @@ public interface Scheduler {
         return HexFormat.of().toHexDigits(random().nextLong()) + HexFormat.of().toHexDigits(random().nextLong());
     }
 
+    /** Each simulated process has its own, since what a crashed one held must not count against others. */
+    default Heap heap() {
+        return Heap.OF_PROCESS;
+    }
+
     /** Maps in order on up to {@code parallelism} threads, the caller's included. A failure stops the rest. */
     default <A, B> List<B> map(List<A> inputs, int parallelism, Function<? super A, ? extends B> function) {
         if (inputs.isEmpty()) {

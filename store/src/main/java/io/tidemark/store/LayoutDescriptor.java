@@ -79,7 +79,9 @@ final class LayoutDescriptor {
             }
             requireDistinct(wanted);
             FolderMark.require(wanted.main(), main);
-            main.putIfAbsent(CLAIM, seal(UUID.randomUUID() + " main"));
+            main.putIfAbsent(
+                    CLAIM,
+                    seal(UUID.nameUUIDFromBytes(scheduler.uniqueName().getBytes(StandardCharsets.UTF_8)) + " main"));
             checkClaims(wanted, stores, true, address -> true);
             main.putIfAbsent(DESCRIPTOR, encode(wanted));
         }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.isolation;
 
+import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import java.time.Duration;
 import java.util.Map;
@@ -27,6 +28,11 @@ public final class YieldingScheduler implements Scheduler {
     public YieldingScheduler(Scheduler inner) {
         this.inner = inner;
         this.stopped = new BusyShare(inner.nanoTime());
+    }
+
+    @Override
+    public Heap heap() {
+        return inner.heap();
     }
 
     /** Replaces that server's last word. A stop ends by itself, so a lost message costs little. */

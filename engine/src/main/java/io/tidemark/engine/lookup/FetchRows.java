@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
@@ -46,7 +45,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
 
     @Override
     public Fetched run(NodeContext node) {
-        try (ReadRoom task = ReadRoom.eagerIn(Heap.OF_PROCESS)) {
+        try (ReadRoom task = ReadRoom.eagerIn(node.scheduler().heap())) {
             return fetch(node, task.part(MOST_BYTES));
         }
     }

@@ -2,7 +2,6 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Heap;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
@@ -68,12 +67,13 @@ final class ResumingRows extends Lookahead<Row> {
     private TableState state;
     private @Nullable Row last;
     private @Nullable Iterator<Row> rows;
-    private volatile ReadRoom room = newRoom(false);
+    private volatile ReadRoom room;
     private volatile @Nullable ReadRoom rowInUse;
     private volatile Runnable stuck = () -> {};
 
     ResumingRows(Scheduler scheduler, Recovery recovery, Query query, TableState state, PageToken start) {
         this.scheduler = scheduler;
+        this.room = newRoom(false);
         this.recovery = recovery;
         this.query = query;
         this.state = state;
@@ -116,7 +116,7 @@ final class ResumingRows extends Lookahead<Row> {
     }
 
     private ReadRoom newRoom(boolean frugal) {
-        return (frugal ? ReadRoom.frugalIn(Heap.OF_PROCESS) : ReadRoom.eagerIn(Heap.OF_PROCESS))
+        return (frugal ? ReadRoom.frugalIn(scheduler.heap()) : ReadRoom.eagerIn(scheduler.heap()))
                 .whenAskedToMakeWay(this::makeWay);
     }
 
@@ -134,7 +134,7 @@ final class ResumingRows extends Lookahead<Row> {
             long rowBytes = last == null ? 0 : COPIES_OF_A_ROW * RowSize.of(last.values());
             boolean stalled = stalled();
             if (rows != null && rowBytes < room.bytesWithParts() && (stalled || !room.frugal())) {
-                ReadRoom ofRow = ReadRoom.holding(Heap.OF_PROCESS, rowBytes).whenAskedToMakeWay(this::makeWay);
+                ReadRoom ofRow = ReadRoom.holding(scheduler.heap(), rowBytes).whenAskedToMakeWay(this::makeWay);
                 startAgain(true);
                 rowInUse = ofRow;
             }

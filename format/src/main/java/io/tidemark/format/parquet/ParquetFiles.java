@@ -3,7 +3,6 @@ package io.tidemark.format.parquet;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.MissingObjectException;
@@ -428,9 +427,10 @@ public final class ParquetFiles {
     }
 
     private <T> T inTurn(HeapAccount account, int footerBytes, Supplier<T> work) {
-        long estimate = Math.min(HEAP_PER_FOOTER_BYTE * footerBytes, Heap.OF_PROCESS.sizeOf(account));
+        long estimate =
+                Math.min(HEAP_PER_FOOTER_BYTE * footerBytes, scheduler.heap().sizeOf(account));
         return footerBytes > SMALL_FOOTER_BYTES
-                ? HeapGate.during(scheduler, Heap.OF_PROCESS.claim(account), estimate, work)
+                ? HeapGate.during(scheduler, scheduler.heap().claim(account), estimate, work)
                 : work.get();
     }
 

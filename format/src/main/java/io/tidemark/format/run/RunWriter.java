@@ -1,7 +1,6 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -33,7 +32,7 @@ public final class RunWriter {
     /** @param space for the last pieces that it wrote, which merges then need not read from the store */
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, PieceSpace space) {
         this.store = new KeptPieces(store, space);
-        this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT, Heap.OF_PROCESS);
+        this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT, scheduler.heap());
         this.scheduler = scheduler;
         this.parquet = parquet;
         this.space = space;
@@ -66,7 +65,7 @@ public final class RunWriter {
         private static final long MOST_KEPT_FOOTER_BYTES = 32 << 20;
 
         private final Map<ParquetSource, ParquetReader> opened = new ConcurrentHashMap<>();
-        private final SharedReads reads = new SharedReads(store.inner(), Heap.OF_PROCESS);
+        private final SharedReads reads = new SharedReads(store.inner(), scheduler.heap());
         private final ParquetFiles shared = parquet.through(reads);
         private final List<ParquetSource> files;
         private final FooterPacks footers;

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.world;
 
+import io.tidemark.core.Heap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProcess implements Scheduler {
     static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final ContinuationScope SCOPE = new ContinuationScope("simulation");
+    private static final long HEAP_BYTES = 3L << 30;
     private static final long WAKE_UP_NANOS = 200_000;
 
     /** Resumes a thread once, on whichever comes first of its future and its time-out. */
@@ -36,6 +38,7 @@ public final class SimulatedProcess implements Scheduler {
     private final Faults faults;
     private final String name;
     private final long nanoOrigin;
+    private final Heap heap = new Heap(HEAP_BYTES);
     private final List<Continuation> frozen = new ArrayList<>();
     private @Nullable Continuation running;
     private Runnable afterEachStep = () -> {};
@@ -52,6 +55,11 @@ public final class SimulatedProcess implements Scheduler {
         this.faults = faults;
         this.name = name;
         this.nanoOrigin = world.dice().nextLong();
+    }
+
+    @Override
+    public Heap heap() {
+        return heap;
     }
 
     public String name() {
