@@ -13,3 +13,5 @@
 **Test.** `FailoverTest.aReadGoesOnWithItsOwnColumnsAfterOneWasAdded`.
 
 **Downloads** pass bytes on unparsed, and so do not know their columns. The names of thousands would not fit a header, so `Tidemark-Columns` gives only their number. After a mismatch the client asks for one row as JSON and takes that many names, since columns are added at the end.
+
+A case of the client's `FailoverTest` replaces the script `operator/71`.
