@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `LocalClusterTest.aNodeIsNotTakenForStartedBecauseAnotherAnswersAtItsPort`.
+
+A start could still fail with "Address already in use", as `ReadmeTest` did beside many other clusters. A port is free from its choice until its node has started, which takes seconds. A plan now holds the UDP port of the same number meanwhile. A lingering TCP connection also worked here, but whether a node may bind over one depends on the kernel.

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.node.NodeCommand;
 import java.io.File;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Works out each node's name, port and command. */
@@ -138,11 +141,21 @@ final class ClusterPlan {
                 && Arrays.stream(siblings).map(File::toPath).allMatch(entries::contains);
     }
 
+    /** The UDP port of the same number keeps other plans away while the node starts. */
+    static int reserve(int port) throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        DatagramSocket mark = new DatagramSocket(port, loopback);
+        CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES).execute(mark::close);
+        try (ServerSocket probe = new ServerSocket(port, 1, loopback)) {
+            return probe.getLocalPort();
+        }
+    }
+
     private int freePort() {
         IOException refusal = null;
         while (nextPort <= LAST_PORT) {
-            try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            try {
+                return reserve(nextPort++);
             } catch (IOException e) {
                 refusal = e;
             }
