@@ -34,7 +34,7 @@ class ManyDeletesTest {
                 .workers(1)
                 .slots(1)
                 // At low priority it would get almost no CPU beside other tests.
-                .serverJvmOptions(List.of("-D" + NodeCommand.BESIDE_SERVERS_PROPERTY + "=false"))
+                .workerJvmOptions(List.of("-D" + NodeCommand.BESIDE_SERVERS_PROPERTY + "=false"))
                 .workerHeapMib(640)
                 .serverHeapMib(512)
                 .allow(Files.createDirectories(dir.resolve("lake")).toString())
