@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileMetadata;
@@ -28,7 +29,7 @@ import org.apache.iceberg.types.Types;
 
 /**
  * Makes the table {@code db.source} in a JDBC catalog, and commits one change to it for each line of JSON on its input.
- * Each reply is a line with the current snapshot's id, and the path of any new data file. The arguments are the catalog's
+ * Each reply is a line that names the current snapshot, and the path of any new data file. The arguments are the catalog's
  * URI, its warehouse, and the names of the text columns, of which the first is the key.
  */
 public final class IcebergSource {
@@ -60,6 +61,13 @@ public final class IcebergSource {
     private JsonNode commit(JsonNode change) throws IOException {
         DataFile data = change.has("write") ? dataFile(change.get("write")) : null;
         switch (change.get("operation").asText()) {
+            case "append" -> {
+                AppendFiles append = table.newAppend();
+                for (JsonNode rows : change.get("files")) {
+                    append.appendFile(dataFile(rows));
+                }
+                append.commit();
+            }
             case "upsert" -> {
                 Schema key = new Schema(table.schema().columns().getFirst());
                 table.newRowDelta()
@@ -88,6 +96,9 @@ public final class IcebergSource {
         }
         return JSON.createObjectNode()
                 .put("snapshot_id", table.currentSnapshot().snapshotId())
+                .put("id", table.uuid().toString())
+                .put("location", table.location())
+                .put("manifest_list", table.currentSnapshot().manifestListLocation())
                 .put("file", data == null ? null : data.location());
     }
 

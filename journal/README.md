@@ -43,6 +43,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Verifying and counting duplicates at any size](decisions/verifying-at-any-size.md)
 - [Verifying in one pass](decisions/verifying-in-one-pass.md)
 - [What entries cost a write](decisions/what-entries-cost-a-write.md)
+- [What slow commits wait for](decisions/what-slow-commits-wait-for.md)
 - [How background work yields to ingest](decisions/yielding-to-ingest.md)
 
 **Bugs**
@@ -164,6 +165,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Following Delta through the Iceberg follower](decisions/following-delta.md)
 - [Ordinary tables and catalogs could not be followed](decisions/real-catalogs-and-real-tables.md)
 - [The backlog of a followed build](decisions/the-backlog-of-a-followed-build.md)
+- [What we assume of S3, Glue, Iceberg and Delta](decisions/what-we-assume-of-s3-and-the-lakes.md)
 
 **Bugs**
 
@@ -173,6 +175,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
 - [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
 - [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
+- [A late follower skipped whole snapshots](bugs/a-late-follower-skipped-whole-snapshots.md)
 - [A moved source kept its deleted rows](bugs/a-moved-source-kept-its-deleted-rows.md)
 - [A replaced source failed its indexes for good](bugs/a-replaced-source-failed-its-indexes.md)
 - [Time travel lost rows after a partition column was retyped](bugs/a-retyped-partition-column-lost-rows.md)
@@ -181,6 +184,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
 - [Ordinary changes stopped following or planning for good](bugs/ordinary-changes-stopped-following.md)
+- [A repair missed the files that the source had cleaned up](bugs/repair-missed-files-that-the-source-had-cleaned.md)
 
 ## Iceberg clients and connectors
 
@@ -341,6 +345,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Lookups as Parquet were not counted](bugs/lookups-as-parquet-were-not-counted.md)
 - [Polars could not read our Parquet](bugs/polars-could-not-read-our-parquet.md)
 - [Checking foreign values at import](bugs/values-that-a-footer-hides.md)
+- [What fuzzing the parsers found](bugs/what-fuzzing-the-parsers-found.md)
 
 ## Stores, damage and repair
 
@@ -551,6 +556,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [A quick test loop](decisions/a-quick-test-loop.md)
 - [A second look at tests that were changed](decisions/a-second-look-at-changed-tests.md)
+- [A short manual](decisions/a-short-manual.md)
+- [Auditing the history check](decisions/auditing-the-history-check.md)
 - [The baseline](decisions/baseline.md)
 - [Benchmarks that check every answer](decisions/benchmarks-that-check.md)
 - [Assumptions checked against specifications](decisions/checked-against-specifications.md)
@@ -559,6 +566,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Simulating the real code](decisions/simulating-the-real-code.md)
 - [Stacking the engine's packages](decisions/stacking-the-engine.md)
 - [A benchmark of the customer's table](decisions/the-customers-benchmark.md)
+- [What a release is checked with](decisions/what-a-release-is-checked-with.md)
 - [What the fixes of losses cost](decisions/what-the-fixes-of-losses-cost.md)
 - [What the guards cost](decisions/what-the-guards-cost.md)
 
@@ -574,3 +582,4 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Leads that got no fix](bugs/leads-that-got-no-fix.md)
 - [Tests raced with a running node](bugs/tests-raced-with-a-running-node.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
+- [What many seeds found](bugs/what-many-seeds-found.md)

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs one experiment of docs/performance/ingest.md on this machine. It needs 32 GB of memory and 30 GB of disk.
+# Runs one experiment of docs/performance/build.md on this machine. It needs 32 GB of memory and 30 GB of disk.
 # Usage: ingest.sh rise|analyst narrow|wide folder|minio 1|10 [more flags of the benchmark]
+# To run several side by side, give each its own BENCH_DIR and FIRST_CPU.
 set -euo pipefail
 tidemark=$(dirname "$(readlink -f "$0")")/../../bin/tidemark
 dir=${BENCH_DIR:-/var/tmp/tidemark-ingest}
@@ -18,7 +19,7 @@ flags=(--seed "${SEED:-31}" --rate "$rate" --dir "$dir" --data "$dir/data"
 [[ $benchmark == rise ]] && flags+=(--limit 100)
 
 case $table/$rate in
-  narrow/1) flags+=(--rows 60000000) ;;
+  narrow/1) flags+=(--rows 30000000) ;;
   # It grows by 25 million rows a minute.
   narrow/10) flags+=(--rows 20000000) ;;
   # Full commits of wide rows would come to 150 GB before there were enough of them for a p99.
@@ -27,11 +28,12 @@ case $table/$rate in
 esac
 
 # The CPUs of the nodes, of the writers and of MinIO.
+cpus() { echo "$((${FIRST_CPU:-0} + $1))-$((${FIRST_CPU:-0} + $2))"; }
 case $store/$rate in
-  folder/1) nodes=0-3 writers=4-5 ;;
-  folder/10) nodes=0-7 writers=8-13 ;;
-  minio/1) nodes=0-3 writers=0-3 flags+=(--minio --minio-cpus 4-7) ;;
-  minio/10) nodes=0-7 writers=8-13 flags+=(--minio --minio-cpus 14-17) ;;
+  folder/1) nodes=$(cpus 0 3) writers=$(cpus 4 5) ;;
+  folder/10) nodes=$(cpus 0 7) writers=$(cpus 8 13) ;;
+  minio/1) nodes=$(cpus 0 3) writers=$(cpus 4 5) flags+=(--minio --minio-cpus "$(cpus 6 9)") ;;
+  minio/10) nodes=$(cpus 0 7) writers=$(cpus 8 13) flags+=(--minio --minio-cpus "$(cpus 14 17)") ;;
   *) echo "Unknown store '$store'" >&2 && exit 2 ;;
 esac
 

@@ -5,7 +5,7 @@
 #   touch                          fills the free memory once, which a fresh virtual machine does seven times slower
 #   store HOST:PORT DIR            the MinIO of the log, or of a share of the data or the uploads
 #   server|worker HOST:PORT [FLAG] a node, with more flags of "tidemark node"
-#   small-workers HOST:PORT COUNT [FLAG]  that many workers of one slot and 512 MiB of heap, on the ports from PORT on
+#   small-workers HOST:PORT COUNT [FLAG]  that many workers of one slot and 768 MiB of heap, on the ports from PORT on
 #   await-merged PERCENT           waits until the only table's builds have merged this share, and prints their sequencer's URL
 #   generate|stores|build|job|rise|analyst|upkeep|full-size [FLAG]  that benchmark
 # Every machine needs the same AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and TIDEMARK_TOKEN.
@@ -82,7 +82,7 @@ case $part in
   small-workers)
     trap 'jobs -p | xargs -r kill' EXIT
     for ((port = ${1##*:}; port < ${1##*:} + $2; port++)); do
-      MALLOC_ARENA_MAX=2 run_node worker '-XX:+UseSerialGC -Xms64m -Xmx512m -XX:ActiveProcessorCount=2' "${1%:*}:$port" \
+      MALLOC_ARENA_MAX=2 run_node worker '-XX:+UseSerialGC -Xms64m -Xmx768m -XX:ActiveProcessorCount=2' "${1%:*}:$port" \
         --slots 1 "${@:3}" &
     done
     wait

@@ -35,13 +35,17 @@ def main() -> int:
         parser.error("Cannot use --several-stores with --separate.")
     if options.command == "run" and options.lose_store and not (options.several_stores and options.store == "folder"):
         parser.error("Cannot lose a store without --several-stores and --store folder.")
+    if options.command == "run" and options.engines and options.several_stores and options.store == "s3":
+        parser.error("Cannot use --engines with several MinIOs: PyIceberg takes one endpoint.")
+    if options.command == "record" and options.engines and not options.source:
+        parser.error("Cannot use --engines without --source.")
     match options.command:
         case "node-options":
             print(*NODE_OPTIONS)
         case "record":
             record(options)
         case "judge":
-            return _judge(options.dir)
+            return _judge(options.dir, [])
         case "victim":
             victim(options.url, options.node)
         case "failover":
@@ -54,15 +58,16 @@ def main() -> int:
                 f"Seed {options.seed}, {options.store} store, {options.seconds:g} s of faults, in {folder}", flush=True
             )
             asyncio.run(trial(folder, options))
-            if _judge(folder):
+            if _judge(folder, options.require):
                 return 1
             if not options.dir:
                 shutil.rmtree(folder)
     return 0
 
 
-def _judge(folder: Path) -> int:
+def _judge(folder: Path, required: list[str]) -> int:
     verdict = judge(read_calls(folder), read_faults(folder))
+    verdict.required = required
     print(verdict.text())
     print(json.dumps(verdict.summary()))
     return 0 if verdict.passed else 1
@@ -79,6 +84,9 @@ def _parser() -> argparse.ArgumentParser:
         "--seed", type=int, default=random.randrange(10**6), help="draws rows and faults, and names the tables"
     )
     load.add_argument("--bulk-rows", type=int, default=0, help="adds a keyed table of this size (default: none)")
+    load.add_argument(
+        "--engines", action="store_true", help="also read through Spark, PyIceberg and the connectors' clients"
+    )
 
     program = argparse.ArgumentParser(add_help=False)
     program.add_argument(
@@ -107,6 +115,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument("--workers", type=int, default=2, help="(default: 2)")
     run.add_argument("--fault", action="append", choices=KINDS, help="make only these kinds (default: all)")
     run.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="overrides a node setting")
+    run.add_argument("--require", nargs="+", default=[], metavar="FIGURE", help="fail if one of these figures is 0")
     run.add_argument("--at-once", type=int, default=2, help="how many faults may overlap (default: 2)")
     run.add_argument(
         "--upgrade-from",

@@ -57,6 +57,13 @@ class Call:
         return self.status == NO_REPLY or self.status >= 500
 
     @property
+    def says_expired(self) -> bool:
+        """Iceberg's protocol has no such error."""
+        if self.kind == "plan":
+            return not self.unknown and (self.status == 404 or "expired" in self.reply.get("message", ""))
+        return self.error == "expired"
+
+    @property
     def reads_the_past(self) -> bool:
         return "at" in self.request or "at_time" in self.request
 

@@ -10,11 +10,14 @@ OLD, NEW, OTHER = ("a", None, "E1"), ("a", None, "N1"), ("b", None, "E1")
 BY_POSTCODE = {"index": "p", "column": "postcode"}
 
 
-def broken_by(kind: str, request: Json, status: int, reply: Json, last_change: str = "upsert") -> set[Promise]:
+def broken_by(
+    kind: str, request: Json, status: int, reply: Json, last_change: str = "upsert", *more: Call
+) -> set[Promise]:
     """The read comes after both changes."""
     calls = [
         Call("source", "t", "", 1, 2, {"operation": "upsert", "rows": [OLD, OTHER]}, 200, {"snapshot_id": 11}),
         Call("source", "t", "", 3, 4, {"operation": last_change, "rows": [NEW, OTHER]}, 200, {"snapshot_id": 12}),
+        *more,
         Call(kind, "t", "s", 5, 6, request, status, reply, BY_POSTCODE),
         Call("scan", "t", "s", 7, 8, {}, 200, {"snapshot_id": 12, "rows": [OTHER, NEW]}, {"final": True}),
     ]
@@ -43,6 +46,24 @@ class FollowingTest(unittest.TestCase):
 
     def test_a_snapshot_does_not_expire_by_itself(self) -> None:
         self.assertEqual(broken_by("scan", {"snapshot_id": 11}, 410, {"error": "expired"}), {Promise.RETENTION})
+
+    def test_the_snapshot_that_an_expiry_kept_is_not_expired(self) -> None:
+        change = Call("source", "t", "", 4.2, 4.4, {"operation": "expire"}, 200, {"snapshot_id": 12})
+        broken = broken_by("scan", {"snapshot_id": 12}, 410, {"error": "expired"}, "upsert", change)
+        self.assertEqual(broken, {Promise.RETENTION})
+
+    def test_a_rollback_does_not_expire_what_it_keeps(self) -> None:
+        broken = broken_by("scan", {"snapshot_id": 11}, 410, {"error": "expired"}, "rollback")
+        self.assertEqual(broken, {Promise.RETENTION})
+
+    def test_what_one_read_has_shown_the_next_must_show(self) -> None:
+        slow = Call("source", "t", "", 4.5, 9, {"operation": "upsert", "rows": [NEW]}, 200, {"snapshot_id": 13})
+        broken = broken_by("scan", {}, 200, {"snapshot_id": 13, "rows": [NEW]}, "upsert", slow)
+        self.assertEqual(broken, {Promise.FRESH})
+
+    def test_an_index_does_not_vanish_or_fail_its_verification(self) -> None:
+        self.assertEqual(broken_by("lookup", {}, 404, {"error": "not_found"}), {Promise.STATES_ARE_FINAL})
+        self.assertEqual(broken_by("verify", {}, 200, {"exact": False}), {Promise.EXACT})
 
     def test_a_missing_file_fails_no_build_and_is_no_damage(self) -> None:
         self.assertEqual(broken_by("status", {}, 200, {"state": "failed"}), {Promise.STATES_ARE_FINAL})

@@ -124,7 +124,7 @@ public final class SqlShell {
     }
 
     private static boolean isInstalled(String className) {
-        return ClassLoader.getSystemResource(className.replace('.', '/') + ".class") != null;
+        return SqlShell.class.getClassLoader().getResource(className.replace('.', '/') + ".class") != null;
     }
 
     /** A task's own thread may not use the session. */

@@ -2,7 +2,7 @@
 
 The simulation runs the real engine, but not HTTP, the S3 client, the folder store, the disk cache or real threads. The history
 check covers those, and was written from the promises and the manual alone, so that it shares no misreading with the code. Its
-current results are in [docs/promises.md](../../docs/promises.md#results).
+current results are in [docs/promises.md](../runs/figures-before-0.5.md#checks-of-the-promises).
 
 ## Findings
 

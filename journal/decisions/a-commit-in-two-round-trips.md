@@ -46,3 +46,18 @@ Its manifests take two, and the copy of its file three, since the copy's footer 
 **Cost.** Each slot takes one more put, or $87 a month at the standard rate, and the second reads about $20 (arithmetic). A read of the log takes one more request. Each takeover leaves a claim of a few bytes.
 
 **Tests.** `CommitBudgetTest` counts the round trips. `CopyMutations` has six rules, and the eight older mutations of the sequencer's checks and the witness are still caught.
+
+## A paused reader went back, at seed 19206
+
+The put of a slot was late, and one server showed the commit from its copy. Another found the slot absent, checked the boundary, and was paused for 9 s before its look for the copy, which ran beside that check.
+By then the slot had landed, and the copy and its witness were gone. So a read that began after instant 198 had been shown gave 196. No commit was lost. It took 19,206 seeds, and we had been running a few thousand.
+
+| Option | Verdict |
+| --- | --- |
+| Read again if the reading took over a second | It trusts a clock, which may stand still. |
+| List the witness in place of the two looks | The listing can come before the witness is written, and costs twelve times a HEAD. |
+| Look for the copy, then the slot, then the boundary | Right, but three round trips for every read that asks the store. |
+| **Look for the copy beside the slot, and let only a trim delete it** | Chosen. The boundary then covers both. It keeps two round trips, and adds a HEAD for each of the first two new slots, or a round trip after more. The log takes twice the room between trims. |
+
+`PanelTest.aReadThatIsPausedBeforeItsLookForACopyDoesNotGoBack` failed both ways before the change: with a trim, and with only the tidying of witnesses.
+After the change it passed with the mutation `copies-stay` too, as did 600 seeds, because another thread of the paused server learnt the end from a listing. It now also runs with those listings refused, and that catches the mutation.

@@ -68,3 +68,19 @@ A covering index reads no page. On 30 million rows and 4 cores, the postcode too
 so the rest may be the busy machine. That is not shown.
 
 With its only server frozen, one query waited 1 s, and the next eleven did not wait.
+
+## On ten cores, for 0.5.0
+
+This run had 300 million rows, three rounds and 15 warm-ups, with other work on the machine's other cores. **Every timed answer was judged, and was right.** It was stopped before the join with a million ids had ended, and no covering index was tried.
+
+| Query | Stock | Plugin | Gain | Trino's bytes | The nodes' bytes |
+| --- | --- | --- | --- | --- | --- |
+| A postcode, 214 rows | 4,776 (4,736-7,052) | 231 (137-1,573) | 21 | 14 KB of 10.4 GB | 1.5% |
+| Join with 1,000 ids | 6,854 (6,759-7,246) | 953 (813-1,012) | 7.2 | 79 KB of 10.1 GB | 9.9% |
+| Join with 30,000 ids | 8,549 (7,817-9,178) | 3,170 (2,983-3,201) | 2.7 | 1.4 MB of 7.0 GB | 116% |
+| No index | 2,000 (1,877-2,145) | 1,929 (1,849-2,309) | | The same | 0 |
+| No index and no file | 76 (73-83) | 101 (91-112) | | 0 | 0 |
+| Half of all postcodes | 4,377 (3,740-4,912) | 4,682 (4,122-4,864) | | The same | 16 MB |
+
+The postcode meets the goal in time by its median only, and misses the one in bytes. The join misses both, for the pages' floor above. Its bytes were 6.6% before, and Spark's rose alike. The cause was not looked for.
+The range that matches too much was 7% slower, which is within the spread of three rounds, but is the second such result.

@@ -18,8 +18,13 @@ I took that for the lock, but the one run with a log of the collector showed an 
 **Going on after a crash.** A repeated `follow` makes a new table, since the first never got its name. I wanted it to adopt the first, but then one copy of the request could drop the table
 that another had just named. So it copies the first one's pages, each only if it lists exactly the same entries. In one run on 300,000 files, all servers were killed at 90%, and 142 of 147 pages were kept.
 It still took 11 s, against 11 s before the kill: 4 s went to the restart, and on a folder the listing costs about as much as the footers.
+At 750b2c5e, one run of `tidemark bench files --crash` on a million files kept 451 of 489 pages. It took 18 s from the restart on, and 42 s in all, on 4 busy cores. Its 44 checks passed, and it left out the verification and the repair.
+That table took 107 MB of heap. Its median plan took 91 ms, a cleanup 39 ms, a takeover 1.4 s and a restart 6.0 s.
 
 The table that never got its name used to be woken too, took the files in beside its successor, and followed the source for a day. Now a follower polls only once its table has the name. The other one rests, and keeps its pages for the repeat.
+
+**The first comparison.** It was due 5 to 15 minutes into the term, so after a longer take-in it began before anyone could ask for an index. Beside it the first build of 10 million files read 1,600 a second, and about 20,000 once a takeover had ended it.
+The pause now begins again when the take-in ends. A build that is asked for during a later comparison still shares the workers with it.
 
 **Left.** An import [keeps its footers in another way](an-import-keeps-its-footers.md), and still needs 3 KiB a file.
 

@@ -27,4 +27,11 @@ A folder of 240,000 tiny files took 73 s before these changes and 67 s after the
 
 The goal was 50 ms. In the last run three commits of 489 missed it, and the longest before the import began was 104 ms. I did not find what held those three.
 
+`tidemark bench files --own` now times such a writer (0b6ac47a). At 750b2c5e, with two servers of 8 GiB on 4 busy cores, its 201 commits beside an import of 100,000 files took 13 ms at the median, 91 at p99 and at most 158. Alone they took at most 14.
+The collectors' logs had no allocation stall. But during the import one server took 67 ms to reach a safepoint, and the threads that had reached it stood still meanwhile. I do not know which thread was late, or whether it only lacked a core.
+
+**Paths in a folder** (926cecab). The server that takes an import and its sequencer each followed the links of every path on one thread, at a system call for each name in it.
+Among 10 million files that was 335 of the first one's 455 native samples. `ImportPolicy.forOneList` follows them once for each folder, and then looks at the file in the real folder. That left 89 of 415.
+The import gained less than I had expected: `perf` then had 56% of all the nodes' time in the kernel's `__d_lookup_rcu`, with 11.7 million names in its cache. So a folder of that size measures the kernel as much as Tidemark.
+
 **Tests.** `FooterStepsTest`. The simulation's imports are too small for steps, so the rule about stale footers has no mutation.

@@ -51,8 +51,10 @@ Any engine must take that early, since the spec decides its shuffle. We chose th
 
 - No scan ever ends. The session's scans are numbered (`SessionReads`), and a load serves the empty spec under an id that holds the last number (`LoadMark`). A commit is compared from the oldest scan after its mark.
 - Each scan is the name of a cookie of its own. With one cookie, the reply to a load could overwrite the note of a scan that crossed it. Old scans are joined to later ones, so 5,000 take under 30 cookies.
-- A statement can choose its snapshot, and scan it only after another has loaded a later one. Spark 4.1 sends that just as it sends time travel. It counts from the older snapshot, unless it copies whole rows,
-  is from before the session, or was refused once. A `MERGE` whose condition names every column and tests none for null looks like such a copy, so it can still miss a commit that falls wholly within its planning.
+- A statement can choose its snapshot, and scan it only after another has loaded a later one. Spark 4.1 sends that just as it sends time travel. It counts from the older snapshot, unless that is from before the session, or was refused once.
+  A scan of whole rows was first taken for a restore too. But a `MERGE` on `t.id <=> s.id AND coalesce(t.v, '') <> 'gone'` sends the same request, and in real Spark it replaced a row that was committed while it was planned.
+  Comparing the written rows with the old ones would not tell them apart either, since a source can deliver an old row again. So a restore of rows that the same session has seen replaced is refused once.
+  One order is still unguarded, by reading: two statements choose one snapshot, a third commits, and the first runs to its refusal while the second is still in the optimizer. That looks just like the first one's second try.
 - Iceberg Java ignores metadata whose location it has. We nearly missed that: on a quiet table a refused statement would have kept its old mark for good. Such a refresh now gets a location of its own.
 - Writers that never scan keep spec 0, since Flink and Kafka Connect commit files in another session than wrote them. Only keyed tables and those that forbid rebasing are marked.
 

@@ -1,7 +1,7 @@
 # Covering indexes
 
 A lookup paid for a page of each column of each row: one wide row cost 21 MB from pyarrow's files and 513 MB from DuckDB's. Only an answer from the index alone is free of the files' writer.
-[The manual](../../docs/performance/covering.md) has the figures.
+[The manual](../runs/figures-before-0.5.md#covering-indexes) has the figures.
 
 ## Where the values go
 

@@ -34,3 +34,17 @@ keeps exactly. Old instants come for nothing.
 - **A build holds no data files.** The design pinned the snapshot at the plan. But a file that has expired is in no
   readable instant, so skipping it is exact, and a missing file is an error exactly when it is still retained. The pin
   would have kept every compacted input, and every erased row in it, for the length of a throttled build.
+
+## Why the index is exact
+
+**Every retained file is accounted for.** After every record, each file of each retained instant is in the unfinished backfill, or covered by one run, or debt.
+
+| Record | Why that still holds |
+| --- | --- |
+| Commit, compaction | One routine adds each file with its run or as debt. It goes by the stored bytes, not by what the writer believed. |
+| End of the backfill | Its run covers the files that were retained when they were sorted, and the horizon only moves forward. |
+| Indexing debt | The run is added as the debt is removed. A file that is no longer debt is masked in it. |
+| Merge | It commits only if its inputs are still there, and drops only expired files. Over 16 million rows it records each key range, so a new sequencer resumes it. |
+| Discarding a small damaged run | Its files become debt. |
+| Repairing a large one | It keeps its files. The damaged key ranges are made again from all that are retained. |
+| Cleanup | It removes only expired files. |

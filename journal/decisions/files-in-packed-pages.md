@@ -50,12 +50,45 @@ With no index, one server alone on 3 cores came back in 3.9 s at 10 million file
 An own table of 2 million files had a median plan of 25 ms, a cleanup of 67 ms and a takeover of 1.5 s, beside compilers. Its repair made the sequencer change four times, so that now holds fewer files and threads. With no compiler beside it, it then took 51 s with no takeover. A load with manifests takes 70 s, and 21 s when repeated.
 Reading the code showed that each Iceberg load of an own table with no key decoded all its files.
 
+## Release 0.5.0
+
+`tidemark bench files` at 750b2c5e, with two servers of 8 GiB and a worker on 4 cores of a busy machine. Each column is one run, and no answer was wrong. For lack of time, a patch of the benchmark that is not in the release left out the verification and the repair at 10 million.
+
+| Files | Followed, 100,000 | Followed, 10 million | Own, 100,000 |
+| --- | ---: | ---: | ---: |
+| Heap over an empty server's, MB | 33 | 567 | 53 |
+| Take-in; build, s | 5.9; 4.8 | 239; 288 | 12.7; 6.5 |
+| Iceberg plan: the first, and the median and worst of nine more, ms | 479, 102, 409 | 737, 87, 499 | 150, 16, 173 |
+| A connector's plan, likewise | 48, 15, 51 | 82, 22, 53 | |
+| Cleanup with its checkpoint, likewise | 221, 30, 42 | 2,214, 52, 172 | 308, 36, 43 |
+| Takeover, s | 1.4 | 1.4 | 1.5 |
+| Restart of all servers, s | 4.9 | 7.9 | 4.6 |
+| Answers checked | 45 | 44 | 36 |
+
+The goals for a plan and a cleanup hold at the median only. An Iceberg plan of a followed table decodes a manifest of 10,000 entries, which a connector's does not. I did not profile the first cleanup, which took ten times the small table's.
+The first plan had taken 64 s before [it stopped early and tried the likely manifest first](#the-first-plan) (07b8e151). The build read 35,000 files a second. Its take-in ended within five minutes, so this run does not show what 723db879 gains.
+
+**An own table of 10 million files** ran once, shortly before 750b2c5e, on servers of 8 GiB. A plan took 9 ms, a takeover 1.5 s and a restart 5.7 s. The rest of that run's output was lost, with its heap and its cleanups.
+There was no time to repeat it. A run of 2 million was refused, and rightly: I had given it the `--data` of the followed runs, whose files were by then an Iceberg table's.
+
+**The restart misses 5 s.** The servers' logs divide it as follows.
+
+| Seconds | Own, 100,000 | Followed, 10 million |
+| --- | ---: | ---: |
+| Until both servers are ready | About 2.8 | About 6.4 |
+| From then until the answer | About 1.8 | About 1.5 |
+
+So a small table leaves under half a second of the goal. Its first part is [the loading of classes](first-build.md#a-servers-start). The second fits the 1.5 s that `Announcer` waits for the leases of a panel none of whose nodes answers, which fresh reads rest on. I read that in the code, and did not trace it.
+The large table adds over 3 s, in which both servers read every page and warm their caches on the same 4 cores. Meeting the goal would take pages that load on demand, or a wait that runs beside the loading. Neither was built.
+
 ## The first plan
 
 It read every manifest for two reasons: to find those with the matching files, and to notice files that the table lacks. The second is the comparison's work, and lookups and the connectors' plans already rest on that.
 So a plan now reads until it has found each of its files as often as the table has it. Sequence numbers and partition ranges only give the order, so a writer's wrong range costs time and no row.
 Stopping early took hashes of 63 bits: with the 32 of before, one plan in 400 would have stopped at another file. A file that is not found still means the whole plan of the source.
 At a million files, on 3 cores, the first plan fell from 10 s to 1.6 s. But the median of the next nine rose from 89 to 384 ms, since each that meets a new commit of 100,000 files reads its ten manifests.
+Those have the same ranges, but the follower gave their files ids in their order. So a plan now first tries the manifest at the file's place, which a bisection of the ids and the list's counts give.
+A profile then had 40% of the plans in a regular expression that tested each entry's path, which is now a loop.
 Building the entry from the table's own record would need no manifest, but that has no partition values, statistics or first row id.
 
 ## Vectors

@@ -37,3 +37,12 @@ With the lock, two runs on a folder gave **17.9 to 22.5**, and only the first tu
 I expected the batching to decide the rate, and it hardly did. At first 84% of the server's samples were in decoding a block for one key, about 170 µs a row. The server's CPU is still the limit, at about 100 µs a row, so it takes two of its cores to feed a task.
 The index of this benchmark fits the server's memory. By reasoning, one that is cached nowhere is bound by 256 reads at once, or 8,500 keys a second at 30 ms.
 A connector cannot raise Flink's limit of waiting rows, so the manual's example sets it.
+
+## 300 million rows, and Flink's default
+
+These runs had a folder and ten cores, and every row was right. With Flink's default of 100 waiting rows, three turns gave **7.4 to 7.8** thousand rows a second, while the server used one core.
+That is 130 µs a key, or 13 ms for each 100, where the goal allows 5 ms.
+
+I guessed that smaller batches would spread the work over cores. Batches of 16 keys gave 6.8 to 7.2.
+Batches of an eighth of the waiting keys, and at least 16, gave 10.0 and 12.7 in two shorter turns while Spark wrote a table on the same cores. With the cores to itself that rule gave **31.2 to 36.5** in one run, and 57.1 to 78.1 with 10,000 waiting rows.
+At 100 rows the two rules should make the same batches, so their difference is unexplained. The runs were 40 minutes apart and not by turns. The rule is in the release.

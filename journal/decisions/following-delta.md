@@ -44,6 +44,18 @@ Now up to 128 are read at once, within 64 MB, and each turn moves the log to a n
 
 Each row is three turns of 15 commits with `--store-delay`, on four cores that also ran builds, so a tenth is noise. The source is a folder, where an idle look takes four requests. In a bucket it takes one.
 
+At 240,000 files, with `--store-delay --slots 16`, three turns of 40 commits gave these. Every answer was right. The three cores ran nothing else, but the machine's others were busy.
+
+| | Iceberg | Delta | Ratio of means, and worst turn |
+| --- | --- | --- | --- |
+| Start, s | 22.1, 22.4, 22.2 | 18.3, 19.6, 19.5 | 0.86, 0.88 |
+| Median commit, ms | 562, 598, 562 | 599, 583, 615 | 1.04, 1.09 |
+| With no delay and two slots: start, s | 12.1, 12.3, 12.3 | 6.9, 5.9, 6.1 | 0.51, 0.57 |
+| The same: median commit, ms | 23.5, 22.2, 19.7 | 13.6, 11.3, 10.6 | 0.54, 0.58 |
+
+I first ran it with two slots on each worker, and gave up: a third of one turn's index took three minutes.
+A repeat at 100 files with the delay gave 1.19 to start (turns of 1.24, 0.94 and 1.44) and 1.12 for a commit. So a small table's start only just meets the goal of 1.2, and three turns cannot show that it does.
+
 **At rest.** A resting table is compared with its source by a mark. That held the commit's time, which each server makes up if the writer gave none, so two servers disagreed about an idle table. Delta's mark now leaves the time out.
 
 ## A vacuum is not an expiry

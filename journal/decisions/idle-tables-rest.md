@@ -42,6 +42,35 @@ I suspect the benchmark's reader, whose pass over a growing queue could go on wi
 **A wrong guess.** The first run showed 17,000 requests in one second after the kill, so I made takeovers queue, 15 ms apart and the busiest first. The peak stayed: a sample took three seconds while a server was dead.
 Counted rightly it is 5,700, below the 6,300 before the kill. What the queue gains by itself is not measured.
 
+## Threads after a kill
+
+I suspected the dozen loops that each new term starts at once, and meant to ration the timer's threads. Dumps that were taken as the count rose showed none of those.
+Of 262 threads, 89 were sequencers with nothing to do: each kept its thread for a second after its fence, and for as long as a background record could wait. The pool had grown by 114 more for bursts of takeovers, at about five threads each.
+
+Now a sequencer keeps its thread only after a writer's commit, and other records wait on the timer. The bursts came from the queue: tables move up as others leave it, so the nth ping let 13n go. It is now 60 ms a place.
+With 700 tables and 20 commits a second, the survivor's peak fell from 258 threads to 93, in one run each. That run had both changes, and about 100 and 65 tables to take over.
+
+## Release 0.5.0
+
+One run at 750b2c5e, which has both changes (8c1f7401), with servers of 4 GiB on 4 cores of a busy machine. All 5,491 checks passed. The kernel held 11 million names in its cache, which slows a folder.
+
+| | Idle | First 2 minutes of commits | Then | After a server's kill |
+| --- | ---: | ---: | ---: | ---: |
+| Cores of all nodes | 0.18 | 1.9 | 1.9 | 1.7 |
+| Most threads of a server | 52 | 146 | 128 | 210 |
+| Catalog requests a second | 167 | 561 | 718 | 739 |
+| Store requests a second | 1.2 | 3,169 | 3,600 | 3,133 |
+| Busy tables indexed: p50, p99 and longest, s | | 0.6, 25, 30 | 0.5, 1.9, 29 | 0.5, 1.5, 11 |
+| Any table indexed, longest s | | 30.5 | 35.2 | 30.1 |
+| A read right after a commit, p99 ms | | 382 | 176 | 195 |
+
+The peak of threads after a kill fell from 481 and 594 to 210. The longest delay missed the goal of 35 s by 0.2 s. A resting table's turn accounts for 30 s of it, and I did not find where the other five went.
+
+## Just after idleness
+
+The goal of 5 s cannot hold for a table that has just turned busy. Any of the 5,000 may, and only a look tells, so it would take 1,000 requests a second where the goal for idle tables allows 200.
+A quick sweep of all tables once many have stirred would help only where a whole lake starts at one moment, as the benchmark's does, and would load the catalog just as its writers do. It was not built. Events from the catalog would be the cure.
+
 ## What else turned up
 
 - The first idle run made 145 store requests a second, nearly all within one second. I put that down to the five-minute round of staged creations, which deleted their entries one by one. Each `follow` also listed them all, which was a quarter of a server's samples. An entry now goes when its table gets its name.

@@ -83,7 +83,7 @@ These runs had only 500 to 850 writes a side, each on machines of its own, so th
 Large reads keep the old limit, since a caller waits for them. With S3's delay a ceiling of 4 gained nothing (-2 against -4) and made builds a third longer, so it lifts with the distance. Our first bound for "nearby", 8 ms, failed
 on two machines of four, whose busy workers never averaged less. It is 16 ms. Buckets on AWS are exempt, but another large store that answers as quickly gets the ceiling.
 
-[The manual](../../docs/performance/ingest.md) has the long runs. We ended the narrow ones on separate machines before their quiet builds and their last check of answers.
+[The manual](../../docs/performance/build.md#ingest-during-a-build) has the long runs. We ended the narrow ones on separate machines before their quiet builds and their last check of answers.
 
 - **The price is speed.** With stores apart the median narrow build took 44 s in a run of 22 minutes, against the sweep's 10.5 s and the pace's 25 s in runs of 15, on smaller tables. Here each build reads every recent file, one at a time.
   On one machine with MinIO the factor went from 2.1 to 3.0, for a rise of +17 against +20. And one request that hangs holds up its lane at that endpoint.

@@ -74,7 +74,7 @@ Each new run checked over 800,000 answers, and none was wrong or failed. The old
 
 - **Uniform keys miss the goal.** Their window began about a minute into ingest, when the first settling and compaction are due. Before that, each second's p99 was 6 to 10 ms. Then it was hundreds for two to five seconds. That was before the next section's change.
 - **5,000 a core is missed.** With raw sockets and only the latest instant, a follower took 200 to 250 µs a lookup, without its compiler. The figure above also has commits, roll calls among three, and a fifth of the lookups at older instants.
-- **A kill misses 500 ms at this rate.** Reads then ask the store, and by arithmetic 512 places at 100 ms each allow each survivor just the 5,000 a second that it gets. At 200 a second the slowest took 478 ms. Waiting for the log's end without a place is the next thing to try.
+- **A kill misses 500 ms at this rate.** Reads then ask the store, and by arithmetic 512 places at 100 ms each allow each survivor just the 5,000 a second that it gets. At 200 a second the slowest took 478 ms. [A later section](#a-kill-at-peak-load) has the fix.
 
 ## The stall at settling
 
@@ -96,6 +96,70 @@ Answering from the earlier state itself would be stale. Telling servers of shard
 
 The last row owes much to the worker, which was slower in the first run, and nearly all waiting that is left is for the log's end. The later run checked 190,647 answers, and none was wrong.
 **So the goal is still missed on one server, and not measured again on three.** Three servers on five cores were overloaded from the start, which showed nothing. `BusyIndexTest` holds the loader's two requests, and counts none by lookups.
+
+With two servers of one core each, which seat no worker, 1,200 uniform keys a second had a p99 of 18.5, 11.4, 9.2 and 13.6 ms in four windows of 20 s. No second was over 31 ms, and most waits of over 10 ms were for roll calls.
+That is one run, with 125,259 answers checked. The stall is gone there, and the goal is still missed.
+
+## A kill at peak load
+
+From the sequencer's death until its successor's fence, reads ask the store. A reading is two round trips, the second of three requests, and took 60 to 160 ms.
+So the floor for the slowest lookup is about 100 ms to find the server silent and one slow reading, or 300 ms. Three things lay on top of that.
+
+1. **Each lookup held its place for a whole reading**, even if it had queued while several came and went. Any look that began after a request came is fresh enough for it.
+   A request now gets a `Tick` on arrival, which is a counter and no clock, and goes by the first roll call or reading after that, whether done or under way. Followed tables do not, since they catch up with their source after the request has come.
+2. **The first reading looked for lost slots**, because only a reading of the store counted as having seen the log's end. A roll call now counts too.
+3. **The next panel had no leases at the fence.** Leases begin with a read's roll call, and reads call none while their sequencer is silent. They asked the store for another 0.8 s, and chased a growing log for up to 420 ms.
+
+Two servers, a worker and the load shared four cores of the busy Xeon machine. The survivor got 5,000 covered keys a second, of a million rows with a tenth of the ingest's rows. The slowest lookup, in ms:
+
+| | Before | With 1 and 2 | With all three |
+| --- | --- | --- | --- |
+| After a window of overload, as in `fresh`. Three runs by turns. | 1,043, 1,051, 828 | | 442, 448, 417 |
+| Their p99 | 902, 625, 666 | | 280, 259, 291 |
+| With no overload before, one run each | 949 | 835 | 725 |
+
+Each run checked about 200,000 answers, and none was wrong, stale or failed. Seeds 22 and 2 catch the mutations `roll-call-after-arrival` and `reading-after-arrival`.
+
+**The last row still misses 500 ms.** That server and its client had never queued, so they first made threads and connections and compiled those paths. The compiler took a third of the server's samples in those seconds.
+
+| Option | Verdict |
+| --- | --- |
+| Compile with no uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 694 ms against 725, and the steady p99 rose from 6 ms to 13. One run. |
+| 2,048 places (on paper) | A small lookup may hold 256 KiB that no account has, which would be 512 MiB. |
+| Wait for the log's end with no thread (on paper) | It would spare a queued lookup at most one more reading, and needs a second, asynchronous `LogEnd`. |
+| Take over at the first refused connection (on paper) | It shortens the time on the store, and not the first readings, which are the slowest. |
+
+## Why a core gives no 5,000
+
+That is 200 µs a lookup. Under overload on those four cores a lookup took 417, 383 and 386 µs before the last section's change, and 358, 397 and 372 after it, so 2,500 to 2,800 a core. A second window took 303 µs, of which:
+
+| Work | Share | µs |
+| --- | ---: | ---: |
+| The kernel, Jetty, JSON and changes of thread | 41% | 123 |
+| The lookup itself, of which decoding its block is a sixth | 30% | 92 |
+| The compiler, still busy after a minute | 17% | 53 |
+| Commits, roll calls, loading ahead, timers and the collector | 12% | 35 |
+
+So a server that had finished compiling would give about 4,000, by arithmetic. We found no single step worth over a twentieth. The rest needs a server that runs many lookups on one thread, which we did not build. Batches have that effect already, at 50 µs a key.
+
+## Servers of one core, just before 0.5.0
+
+Two servers had one core and 2 GiB each, and the worker and the load shared two more, of a busy AMD EPYC virtual machine. The table had a million rows, S3's delay and a tenth of the ingest's rows.
+After a minute of warming came these windows of 15 s, at 1,200 covered keys a second. Three runs checked 502,716 answers, and none was wrong or failed.
+
+| In this order | Three runs | The servers' CPU for a lookup, ms |
+| --- | --- | --- |
+| Hot keys, p99 in ms | 28.8, 32.0, 27.2 | 1.42 to 1.59 |
+| Uniform keys, p99 in ms | 26.0, 26.9, 15.9 | 0.88 to 1.28 |
+| The same again | 12.2, 9.9, 8.5 | 0.75 to 0.88 |
+| Overload, answers for each core-second | 1,980, 1,610, 1,800 | 0.50 to 0.62 |
+| The slowest while the sequencer is killed, ms | 1,108, 985, 519 | 0.97 to 1.03 |
+
+- **The p99 misses 10 ms in seven windows of nine.** Its floor is the median of the last window, under 1 ms. It fell with the CPU for a lookup, which at first took nine tenths of both cores. We take that for the compiler, and made no profile.
+- **A core gives a fifth of [its roofline](#the-roofline),** since each also carries a whole server's commits and compiling. Under overload the answers kept coming, but a caller waited 6 to 9 s at the median and 15 s at most.
+- **A kill misses 500 ms in all three,** against a floor of 300. The p99 was 312 to 342 ms. The 417 to 448 ms above were on another processor, and we did not run that set-up again.
+
+We changed nothing for these three.
 
 ## Left
 

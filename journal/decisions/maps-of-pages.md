@@ -41,6 +41,17 @@ One key misses twice Lance's speed, and the format does not rule that out. Its f
 
 After [the work on the hot path](lookups-under-ingest.md), one run on Spark's file with four cores and 30 s of warming gave 1.40, 106 and 68 ms, against Lance's 3.30, 273 and 210. That is 2.4, 2.6 and 3.1 times. The extra core and the warming may account for much of it.
 
+Three runs by turns on all three files followed, on four cores, with each file first in one run and 15 s of warming for each.
+
+| | A key | 1,000 keys | A postcode |
+| --- | --- | --- | --- |
+| Lance | 2.26, 2.44, 2.29 | 211, 200, 212 | 141, 141, 144 |
+| Spark's | 0.98, 0.83, 0.95 (2.4) | 68, 54, 57 (3.7) | 46, 36, 40 (3.5) |
+| pyarrow's | 1.12, 0.87, 1.09 (2.1) | 55, 63, 58 (3.6) | 35, 46, 41 (3.5) |
+| DuckDB's | 1.23, 1.00, 1.19 (**1.9**) | 67, 57, 78 (3.2) | 38, 39, 54 (3.6) |
+
+A key in DuckDB's file still misses. Its pieces take 40% of the server's samples, and asking the folder for the log's end 19%, which Lance on a fixed version never does.
+
 ## A cold lookup
 
 It is three rounds in turn: the index's block, the footer and the map, and some 28 pieces. The last waits for its slowest read. With delays of 30 ms at the median and 150 at p99, and no CPU, a model of that gives:

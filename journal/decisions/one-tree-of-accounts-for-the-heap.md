@@ -58,7 +58,8 @@ medians and ranges. The newer version also had ten minutes of other changes.
 | Key lookup, p50 in ms | 3.8 (2.8 to 4.1) | 4.6 (3.3 to 5.0) |
 | Commit, p50 in ms | 18.8 (14.1 to 19.6) | 20.0 (17.2 to 26.2) |
 
-The CPU is the same, but both latencies were worse in six of the seven pairs. The cause is not known, and it needs a quiet machine.
+The CPU is the same, but both latencies were worse in six of the seven pairs. That did not show again with the server on two cores of its own, and just this commit between the versions.
+In three pairs at 1,000 keys a second, p50 was 1.01, 1.07 and 1.06 ms before, and 1.10, 1.08 and 1.04 after. The CPU for a lookup, with the compiler still at work, was 1.22 to 1.51 ms before and 1.53 to 1.62 after.
 
 Six classes went (`Pool`, `ReadBudget`, `HeapShare`, `HeapCaches`, `FooterTurns` and `SortShare`) and two came. The hope of fewer lines
 was wrong: the counters were a few lines each, and the tree and the shrinking cache add about 140. `ReadBudgetTest` is now `ReadRoomTest`.
@@ -71,5 +72,31 @@ was wrong: the counters were a few lines each, and the tree and the shrinking ca
 - Neither are a worker's kept pieces, the values of `JobCache`, or the pages that builds and compactions read. Those readers have
   no end at which to give a claim back, so `HeapRoom` still asks the JVM.
 
+Twelve clients that scanned, looked up, wrote, built and compacted 400,000 rows at once showed that this matters on small heaps. A node of both roles ran out of memory and ended with 256 MiB, as 0.4.0 does, and with 512 MiB.
+A server alone failed one upload with 256 MiB, and nothing with 512. Afterwards it took every request again.
+
 **The simulation shared one heap.** `DeterminismTest` then found a seed that failed only in a JVM that had run other tests. A simulated crash drops its threads, so their claims were never given back, which we take to be the cause.
 Code now gets the heap from its `Scheduler`, and each simulated process has its own. The same test found that a layout's claim took its id from the JVM, and so differed between runs with several stores.
+
+## What small heaps ran out of
+
+We ran those twelve clients again on shared, busy cores, and read heap dumps. For merges, two workers of one slot built a postcode index of 33 million rows in 512 files, with `task_rows=43691` to make a piece of each.
+
+| What a dump of 256 MiB held | MiB | The change |
+| --- | ---: | --- |
+| Rows that may be dead, waiting for their keys, in a node of both roles; in a server, with the log's deletes | 44; 46 | A check took 524,288 rows at once in any heap. It now takes one for each 4 KiB of heap, which is the same from 2 GiB, and counts them in `DOUBTS`. |
+| The hashes that a sequencer keeps for other servers | 10 | They take at most a sixty-fourth of the heap for a table. |
+| Whole small pieces, of which a merge wanted a block or two | 115 | A merge keeps only its own blocks. It claims them and its buffers in `MERGES`, and reads in more turns if room is short. |
+
+| One run each, with all the changes | Before | After |
+| --- | --- | --- |
+| A server of 256 MiB under ZGC | Ran out after 49 s. Under G1 it lasted its 25 s. | Lasted its 70 s. It refused all but one of its lookups of a prefix or of 1,000 keys, and cut that one off. |
+| Both roles in 512 MiB under G1 | Ran out after 49 s, with 57 MiB of a sort, 64 of tails, at least 36 of doubts, and many smaller things. A run of 25 s lasted, and so did one of 50 s under ZGC. | Lasted its 70 s, with 82 of 87 scans refused. One compaction took over a minute. |
+| Both roles in 256 MiB | Ran out after 27 s | Not run again |
+| The merges, on workers of 256 MiB | The workers ran out, and the build waited for one. | Built, and the checked answers were right. |
+
+We then refused to start a node with under 256 MiB for one role or 512 for both (80a1bf4e), and took that out again. A lightly loaded node runs both roles in 128 MiB, and would have stopped in the middle of a rolling upgrade.
+Those two are the sizes that lasted here, and no proof: doubts and a merge's least need are counted but never refused, and what the list above leaves out is still left out.
+
+**The failure among [1,000 workers](../runs/scale-0.5.md) was not reproduced.** In 512 MiB our merges had up to 300 MiB in use after a full collection, and ended well. That build's pieces were about 30 times as large, and a large piece is never held whole, so its cause may be another.
+We guessed at its connections, wrongly: 1,000 idle ones that had each asked for `/health` cost a worker 3.3 MiB.

@@ -10,7 +10,7 @@ listing, which confirmed each table's log in turn, gave no answer in 10 s. Every
 | Close every idle table | A writer that commits each half minute would pay for a takeover and a load every time |
 | **Close idle tables only while many are open** | A cluster with a few large tables behaves as before |
 
-Only the last was built and measured. [The manual](../../docs/deployment.md#many-tables) has the figures.
+Only the last was built and measured. [The manual](../../docs/performance/following.md) has the figures.
 
 ## Who wakes a table
 

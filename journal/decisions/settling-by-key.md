@@ -1,7 +1,7 @@
 # Settling by key
 
-This replaces the design in [settling.md](settling.md). [The manual](../../docs/settling.md) says how it works, and
-[its performance page](../../docs/performance/upkeep.md) has the current figures.
+This replaces the design in [settling.md](settling.md). [The manual](../../docs/architecture.md#live-rows) says how it works, and
+[its performance page](../runs/figures-before-0.5.md#settling-and-other-maintenance) has the current figures.
 
 ## The problem
 

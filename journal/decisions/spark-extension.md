@@ -65,3 +65,20 @@ Delta joins three times in a MERGE, and each join is a lookup.
 
 On the table of two numbers, a query that no index helps took 6 ms longer to plan, of 3 s. A side of 200,000 rows, which is found too
 large only by trying, cost 57 ms of 6 s. A first trial showed 7%, because the extended run always came first and compiled the code for both.
+
+## On ten cores, for 0.5.0
+
+The same 302 million rows lay in memory, and other work ran on the machine's other cores. Each timed answer was compared with stock Spark's, and all were equal.
+The benchmark was changed to run only these two queries, and to make its untimed round on two days of the table.
+
+| Query | Stock, ms | Extended, ms |
+| --- | --- | --- |
+| 1,000 ids, whole rows | 25,228, 56,695, 28,723 | 665, 596, 652 |
+| No index | 1,713, 1,284, 1,290, 1,519, 1,103, 1,024, 954, 947, 1,013 | 2,238, 1,764, 1,479, 1,351, 1,303, 1,226, 1,127, 1,180, 1,053 |
+
+The join is 44 times as fast by the medians. Spark read 0.8 MB and the nodes 809 to 860 MB, which is **9% of the table against a goal of 1%** and a floor of 6%. Why that is more than the earlier 550 MB was not looked into.
+
+**The query that no index helps was 18% or 200 ms slower** by the medians, and 4% in the last round, against a goal of 5% or 50 ms. The two are separate processes, both were still getting faster, and only the stock one had written the table.
+So the gap may be the compiler's, but that is not shown. Switching `spark.tidemark.enabled` within one process would tell.
+
+`MERGE` has still not been timed on this table, nor has Hudi.

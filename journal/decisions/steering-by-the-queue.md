@@ -70,7 +70,7 @@ The goal was 12 s. Warm, quiet builds take 6.1 s, pauses make that 7.4, and the 
 
 ## What is left of the rise
 
-[The manual](../../docs/performance/ingest.md) has the runs. All six rises are under 20%, and only the followed table's interval ends there. At 2,000 writes a side an interval is 20 to 40 points wide, so showing a rise of 10% takes runs several times as long.
+[The manual](../runs/customer-and-ingest-0.5.md#ingest-during-a-build) has the runs. All six rises are under 20%, and only the followed table's interval ends there. At 2,000 writes a side an interval is 20 to 40 points wide, so showing a rise of 10% takes runs several times as long.
 
 - On MinIO, 9 of the 22 slowest narrow writes fell in the first two of 30 builds, and 18 were by writers that only name a file. Those give no notice, so no pause shields their upload.
 - Their median rose by only 2 ms with narrow rows, but by 9 ms with wide ones, where writers and nodes shared two cores. Allowing pings less than 12% is the next thing to try there.

@@ -88,3 +88,9 @@ The slowest took 0.7 s, or 3.2 s with a frozen MinIO. Retiring took 16 s, and th
 On folders they failed: there is no panel and no disk cache there.
 
 The simulation found that a store which went blank between two steps of a start ended that start. `ClusterStoreTest` expected an emptied upload store to stop a start, and now expects that only of another cluster's store.
+
+## A compaction was refused for good
+
+The history check (seed 830994) got 409 `refused` from `compact` while a store was away, with a message that said to repeat it. That code tells clients never to do so, and the same request got `unavailable` if it met the outage by itself.
+It is now `unavailable` both ways. Only `repair` is still refused, as the manual says. The price is that the command tries for its whole patience before it shows the message.
+Changing the code alone made it hang, since a server repeats an unavailable command for its whole time-out of 12 hours. A compaction now gives up after 10 s if any store is away, as other commands do without the main one.

@@ -25,7 +25,23 @@ So below level 4 every `invalid` gets the longer patience. Two comparisons with 
 
 ## Proofs
 
-Taking out a file, replacing lost deletes and replacing lost receipts take a `LossInquiry.Proof`, whose constructor is private. Failing a build and expiring a followed table's history do not: they have other evidence than a lost object, and their own one class each.
+Taking out a file, replacing lost deletes and replacing lost receipts take a `LossInquiry.Proof`, whose constructor is private. The other final steps have other evidence than a lost object, so each has a proof of its own.
+
+| Step | Its proof is made by |
+| --- | --- |
+| Failing a build | `BuildInquiry` |
+| Expiring instants and uploads by age | `RetentionInquiry` |
+| Expiring a followed table's history early | `RemovalInquiry`, `SourceChecks` or `Mirror`, one for each kind of the sealed `ExpiryProof` |
+
+The records are stored and public, so they cannot ask for a proof. `ArchitectureTest` lists the classes that may make them.
+Voiding clients' abandoned files and renewing a changed file take none, and `Mirror` makes its proof on the follower's word when a column's type has changed.
+
+Two more places read a message, but not for its wording. `Follower` asks whether two failures in a row have the same text, and `Unerased` whether a failed index's stored reason holds a path.
+
+## Less than the whole node
+
+`Task.run` takes a `NodeContext`, so every task named it. A `StorageTask` and a `SourceTask` get only a `Storage`, which took the source files that name it from 96 to 64. `ArchitectureTest` refuses a class that takes it, uses only its storage and passes it to nobody who takes it.
+With this change and the last three proofs, 30 seeds of the simulation gave the same 1,786,606 steps and the same digest as without.
 
 ## A race in a test
 

@@ -1,6 +1,6 @@
 # What the guards cost
 
-The command and the latest runs are in [the manual](../../docs/performance.md#what-the-guards-cost). An earlier set, taken once the fixes for lost data were in, had the worst lookup that we saw:
+The command and the latest runs are in [the manual](../runs/figures-before-0.5.md#what-the-guards-cost). An earlier set, taken once the fixes for lost data were in, had the worst lookup that we saw:
 
 | Three runs of each, by turns | 0.3.0 | With those fixes |
 | --- | --- | --- |

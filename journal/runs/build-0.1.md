@@ -6,7 +6,7 @@ A build is timed from the request until the index is ready, with all merging don
 cores of the server and the worker. No ingest runs here. A build yields to ingest, so [under load](ingest-0.1.md) it is slower.
 
 One server and one worker share 8 cores of an AMD EPYC virtual machine with JDK 25. Machines of that kind differ by up to twofold, so compare
-figures only within a table. The table is the [narrow one](../../docs/benchmarks.md), and its files are in the page cache.
+figures only within a table. The table is the [narrow one](../../docs/performance.md#the-benchmarks), and its files are in the page cache.
 *First* is a fresh cluster's first build of that index, and *later* is any further one. Lookups after each build were checked against the model.
 
 ## 300 million rows
@@ -127,7 +127,7 @@ The narrow table has the same postcodes, and shows larger sizes, at `94d4e59` an
 | | One with a heap of 2 GB | **1.67** | 1.67 |
 
 So the goal of 1.5 holds for the table's files at any size, and for the store while at least a third of the pieces fit the workers' memory: a billion postcodes for each GiB.
-Beyond that, or with the bytes between workers, postcodes miss it. [Denser pieces cost time, and cannot meet it in general](../shape-of-the-backfill.md#reading-the-pieces-back).
+Beyond that, or with the bytes between workers, postcodes miss it. [Denser pieces cost time, and cannot meet it in general](../decisions/shape-of-the-backfill.md#reading-the-pieces-back).
 The key stays under 1.35.
 
 ## Size of the table
@@ -157,10 +157,10 @@ A run has 17 later builds of the smaller table, whose median counts, and one of 
 | `recipient_postcode` | 100 million | 16.9, 18.3, 17.7 | 9.9, 10.3, 10.2 | | 0.66; 0.68 |
 | | 1 billion | 117, 128, 123 | 102, 99, 104 | 6.9 to 7.0; **9.6 to 10.3** | 0.72; 0.73 |
 
-The goal is 11, and the margin is [within the difference between machines](../shape-of-the-backfill.md#merging-many-pieces).
+The goal is 11, and the margin is [within the difference between machines](../decisions/shape-of-the-backfill.md#merging-many-pieces).
 Repeated builds of the key fill the heap: the worker had 2.2 GiB after 18. With two slots, such a worker also built 100 million sorted UUIDs, which take the most memory.
 
 ## A commit's runs
 
-`SmallRunBenchmark` times the sorting of one commit's index entries, which [their readers do](../../docs/run-format.md), and a merge of eight such runs. [Its figures](../sorting-keys.md#small-runs) are
-under a millisecond a commit for both indexes. Run it [as `ParquetBenchmark` is run](../../docs/parquet.md), with the class `io.tidemark.format.run.SmallRunBenchmark`.
+`SmallRunBenchmark` times the sorting of one commit's index entries, which [their readers do](../../docs/run-format.md), and a merge of eight such runs. [Its figures](../decisions/sorting-keys.md#small-runs) are
+under a millisecond a commit for both indexes. Run it [as `ParquetBenchmark` is run](../../docs/performance/build.md#builds-with-no-ingest), with the class `io.tidemark.format.run.SmallRunBenchmark`.

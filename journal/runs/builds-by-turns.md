@@ -1,6 +1,6 @@
 # Builds by turns with DuckDB and older versions
 
-The code is `31397b9e`, and [the manual](../../docs/performance/build.md#method) has the method. One thing ran at a time, on cores 0 to 7 of an idle machine, in three rounds.
+The code is `31397b9e`, and [the manual](figures-before-0.5.md#method) has the method. One thing ran at a time, on cores 0 to 7 of an idle machine, in three rounds.
 Cells are the seconds of each run, in their order. No checked answer was wrong. Other writers' files had 20 key lookups and one postcode lookup after each build, and ours 200 and 10.
 
 ## Other writers' files
@@ -51,7 +51,7 @@ It may be that the nodes are still warming up. On another machine, in five runs 
 | `64c9290` | 1.69, 1.88, 1.85 | 0.91, 1.14, 1.04 |
 | `c1dabe3` | 2.96, 3.19, 3.55 | 1.39, 1.54, 1.49 |
 
-[Sorting keys](../sorting-keys.md#two-builds-that-had-got-slower) and [other writers' files](../other-writers-files.md#snappy-again) say what was changed.
+[Sorting keys](../decisions/sorting-keys.md#two-builds-that-had-got-slower) and [other writers' files](../decisions/other-writers-files.md#snappy-again) say what was changed.
 
 ## Release 0.2.0
 

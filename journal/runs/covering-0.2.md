@@ -1,6 +1,6 @@
 # Covering indexes, release 0.2
 
-The [narrow table](../../docs/benchmarks.md) takes 31 bytes a row, and its key is a UUID as text. Its covering key index includes the postcode, status and time, and its covering postcode index the status and time.
+The [narrow table](../../docs/performance.md#the-benchmarks) takes 31 bytes a row, and its key is a UUID as text. Its covering key index includes the postcode, status and time, and its covering postcode index the status and time.
 All runs used 32 AMD EPYC vCPUs that ran nothing else, with a folder in memory as the store. Ranges are over two runs. Neither S3 nor followed tables have been timed.
 
 ## Lookups and commits

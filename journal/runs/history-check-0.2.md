@@ -1,6 +1,6 @@
 # The history check, release 0.2
 
-Each row is one run of commit `1b1e8bdd` on virtual machines with shared hosts. **None had a violation.** Earlier commits had [two](../bugs-found-by-history-check.md#findings),
+Each row is one run of commit `1b1e8bdd` on virtual machines with shared hosts. **None had a violation.** Earlier commits had [two](../bugs/bugs-found-by-history-check.md#findings),
 and the runs with seeds 336997 and 7 repeat the ones that found them. `COPIES` stands for
 `--bulk-rows 200000 --set task_rows=4194304 --set segment_rows=100000000 --set file_rows=50000 --set tail_heap_keys=20000`.
 

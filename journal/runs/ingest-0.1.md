@@ -43,7 +43,7 @@ Every build ended, and every answer was right.
 | Wide, MinIO with delay | +6 | 273 / 281 | 488 / 518 | 426 / 459 | 21-25 | 249 |  |
 
 Two runs of the narrow table on a folder are left out, one of them with delay. The benchmark's one JVM for all 200 writers had not worked off the backlog of its cold start, so the idle p99 was 19 and 37 s.
-In the second that lasted through the build (40 s). The rows that each part [holds back](../what-entries-cost-a-write.md), up to 2 MiB, may have filled its heap. In the run of -12%, writes took twice as long for minutes after the first build.
+In the second that lasted through the build (40 s). The rows that each part [holds back](../decisions/what-entries-cost-a-write.md), up to 2 MiB, may have filled its heap. In the run of -12%, writes took twice as long for minutes after the first build.
 One run of `a445166` showed neither, and gave +3% while building and +3% when ready, so a loss at this rate is not ruled out.
 
 ## Against workers that never stand still
@@ -67,14 +67,14 @@ Builds took 22 to 64 s against 22 to 149 on the folder, and 11 to 53 s against 9
 - **The machines vary by as much as the promise allows.** In the 25 runs at the standard rate, the p99s of the odd and the even idle windows (from `--list-commits`) differed by 10% at the median, and by over 20% in three.
   In the three misses on a folder at that rate, writes were slow for stretches that reached beyond the builds or went on while the build had yielded. The miss at the tenfold rate is like that too: every write
   took twice as long from the 120th second on. The runs above suggest the host as the cause, but that was not measured in these.
-- **On a folder a build itself adds little:** the journal measures [the backfill](../standing-still.md#what-is-left) and [the writers' entries](../what-entries-cost-a-write.md) apart.
+- **On a folder a build itself adds little:** the journal measures [the backfill](../decisions/standing-still.md#what-is-left) and [the writers' entries](../decisions/what-entries-cost-a-write.md) apart.
 - **On 2 cores, MinIO's garbage collector sets the p99,** and any further load raises it. Those misses are probably at least partly the build's doing. Give such a store more cores, or give the log and uploads
   [stores of their own](../../docs/deployment.md).
 - **Yielding costs time.** Compare the times [with no ingest](build-0.1.md). A build also yields when writes are slow for another reason. At the tenfold rate,
   settling and compaction can need most of the 8 cores, and the build of 218 s most likely waited for them.
 - A p99 can fall because upkeep runs in the idle windows too, and has fewer slots during a build.
 - A locked step includes its put, so it follows the delay of a slow store. The goal of 50 ms on a local store was missed in two runs, both on that MinIO.
-- After a build at the tenfold rate on MinIO, the first lookups, which load a long tail, can [hold up writes for seconds](../standing-still.md#what-is-left). They lie outside the windows.
+- After a build at the tenfold rate on MinIO, the first lookups, which load a long tail, can [hold up writes for seconds](../decisions/standing-still.md#what-is-left). They lie outside the windows.
 
 ## Method
 

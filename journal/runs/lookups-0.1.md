@@ -11,7 +11,7 @@ Each section names its experiment in `bench/scripts/lookups.sh`, which holds the
 
 Unless MinIO is named, the store is a folder in memory. That is as fast as a store can be, so MinIO is the better guide to S3.
 
-The [standard ingest](../../docs/benchmarks.md), compaction and cleanup ran throughout. Lookups are open loop, through the Java
+The [standard ingest](../../docs/performance.md#the-benchmarks), compaction and cleanup ran throughout. Lookups are open loop, through the Java
 client, timed from when they were due. Each answer was checked against the model, and none was wrong. Times are
 milliseconds. Store requests and server CPU are for each lookup, and include those of ingest and upkeep.
 
@@ -38,7 +38,7 @@ milliseconds. Store requests and server CPU are for each lookup, and include tho
 | Uniform keys only | 1.1 to 1.2 | 4.5 to 4.8 | 21 | 10.0 | 0.8 to 0.9 |
 | The first mix, beside 2 postcode lookups a second | 1.0 to 1.1 | 6.6 to 7.8 | 42 | 9.1 to 10.8 | 1.1 to 1.3 |
 
-The benchmark runs on ZGC. A client on G1 adds [its own pauses](../point-lookups.md#the-stall-every-four-seconds).
+The benchmark runs on ZGC. A client on G1 adds [its own pauses](../decisions/point-lookups.md#the-stall-every-four-seconds).
 
 Postcodes and sectors, by their own skew, with three columns and a limit of 10,000 rows. Each window has only 31 lookups.
 
@@ -75,11 +75,11 @@ The data and the log each have a MinIO, on 6 vCPUs that they share with the benc
 | Uniform keys | 4.9 to 5.2 | 11.7 to 11.9 | 0.4 to 0.5 | 1.1 |
 | Mixed keys, when the second round is due | 4.8 to 6.6 | 24 to 36 | 0.5 to 0.6 | 1.2 to 1.3 |
 
-- The limit is the [confirmation of the log's end](../cold-lookups.md#warm-lookups-on-minio). A lookup waits for three requests on average, each over a millisecond through the AWS SDK.
+- The limit is the [confirmation of the log's end](../decisions/cold-lookups.md#warm-lookups-on-minio). A lookup waits for three requests on average, each over a millisecond through the AWS SDK.
 - A round of upkeep replaces files, runs and vectors, which the servers must then read from a busy store.
 - A table that does not fit each server's disk costs a hop to another server for most reads, and about 0.3 ms more CPU.
 - The 81 s of warming up are not in the table. At 625 lookups a second, the first 27 s had a p99 of 1.3 s, and once of 15 s: cold servers on a small MinIO
-  [queue their misses](../cold-lookups.md#the-collapse-of-cold-servers). The last 27 s, with the first round of upkeep, had 160 to 530 ms.
+  [queue their misses](../decisions/cold-lookups.md#the-collapse-of-cold-servers). The last 27 s, with the first round of upkeep, had 160 to 530 ms.
 
 ## Cold, on a slow store
 
@@ -116,7 +116,7 @@ with empty caches before each of three windows of 20 s.
 
 `lookups.sh soak --seed 4`, at `b1c0f7a`, is the standard ingest in miniature: 50 million rows, commits of 150 rows, 50 a second around each stage and 300 in between, and a cache of
 64 MiB. Two servers and a worker have 2 vCPUs each, and there are 1,000 lookups a second. The last column is of
-[four more runs](../growth-with-commits.md#five-soaks) with other seeds.
+[four more runs](../decisions/growth-with-commits.md#five-soaks) with other seeds.
 
 | | At 5,022 commits | At 140,022 | Ratio | Other ratios |
 | --- | ---: | ---: | ---: | ---: |

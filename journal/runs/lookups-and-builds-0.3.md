@@ -75,7 +75,7 @@ The bytes include the server's other work. None of this was measured at 30 billi
 
 ## Covered lookups
 
-[The manual](../../docs/performance/covering.md) has the figures of `0c1b8b65` on cores of its own. Four earlier runs for each table, on a busy machine, gave:
+[The manual](figures-before-0.5.md#covering-indexes) has the figures of `0c1b8b65` on cores of its own. Four earlier runs for each table, on a busy machine, gave:
 
 | Lookup | p50, ms | p99, ms | Windows over the goal |
 | --- | ---: | ---: | --- |
@@ -96,7 +96,7 @@ An uncovered lookup of one wide row first reads 23 MB from Spark's or pyarrow's 
 
 ## SQL
 
-Part of `interop/bench sql --cores 6` on `04e089fa`, on a busy machine. Cells are the median seconds of three runs, and all answers agreed. The scans of days, which were slower on our own table, have [their own page](../scans-of-days.md).
+Part of `interop/bench sql --cores 6` on `04e089fa`, on a busy machine. Cells are the median seconds of three runs, and all answers agreed. The scans of days, which were slower on our own table, have [their own page](../decisions/scans-of-days.md).
 
 | Query | Plain | Own | Followed |
 | --- | ---: | ---: | ---: |

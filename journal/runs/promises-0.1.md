@@ -4,7 +4,7 @@ These runs are of release 0.1.0 and the commits that led to its update. They des
 
 Each is one run of commit `249fc8f`, on AMD EPYC virtual machines whose hosts were shared. **The history check passed on one machine and on separate ones.
 The failover check failed: commits resumed in time and no answer was wrong, but lookups paused for too long.**
-[The journal](../bugs-found-by-history-check.md) has the failures of earlier commits.
+[The journal](../bugs/bugs-found-by-history-check.md) has the failures of earlier commits.
 
 ## On separate machines
 
@@ -56,7 +56,7 @@ writers made 64 to 70 commits a second during the faults. Such machines vary in 
 - **The check fails when one store's machine is slow.** One upload MinIO was about 90% busy in both samples, and its host took 15% of its time. Uploads are spread by
   hash, so all upkeep needs that store. It is the likely cause, and was not isolated.
 - It has passed, narrowly, on other machines of these sizes, at `2a92afc`. That code fails in the same way beside a slow store, and three servers
-  were never enough. [The journal](../failover-at-peak-load.md) has all the runs.
+  were never enough. [The journal](../decisions/failover-at-peak-load.md) has all the runs.
 
 ## The simulation
 

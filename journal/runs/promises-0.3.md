@@ -24,7 +24,7 @@ The other three faults were the restarts that let the level rise. The judge was 
 
 - *Overloaded* means that simulations or busy loops kept the same cores busy. Their niceness did not help, since Linux shared the cores equally among the sessions of processes. Nodes took up to 46 s to restart, so the run with seed 81 has few reads.
 - Reads were turned away while settling was behind: 156, 400, 0, 270, 491, 312, 0 and 246 times, in the table's order.
-- Only the last run had a lone kill or freeze of a sequencer to time. Commits paused for 1.9 s, and one table's lookups for 104 s while its settling was behind. So these runs say little of the 3 s. The [failover check](../passing-the-failover-check.md) does.
+- Only the last run had a lone kill or freeze of a sequencer to time. Commits paused for 1.9 s, and one table's lookups for 104 s while its settling was behind. So these runs say little of the 3 s. The [failover check](../decisions/passing-the-failover-check.md) does.
 
 ### The failed run
 
@@ -34,7 +34,7 @@ Answers came back 21 s after the last fault, and were right.
 That table's tail had grown for the whole run, and was seen to fall only twice in 300 s. A round is lost with its sequencer or with a worker that it has chosen, a fault began every 9 s on average, and the last round took about 8 s.
 The control had the same seed on free cores, and logged its tasks. There the tail fell 89 times, 1.9 s apart at the median, and never passed 4,269 keys, though faults came faster. Settling's tasks took 14 to 56 ms at the median.
 
-Workers ran their tasks at niceness 10 even when settling was behind, so they got least where they shared busy cores with servers. [Such maintenance now has normal priority](../isolation.md#low-priority-starved-settling), and the judge is unchanged.
+Workers ran their tasks at niceness 10 even when settling was behind, so they got least where they shared busy cores with servers. [Such maintenance now has normal priority](../decisions/isolation.md#low-priority-starved-settling), and the judge is unchanged.
 Beside busy loops, the old code again let the tail grow, to 31,155 keys, and turned 246 reads away. The new code reached 14,236 and turned none away. Each is one run, and the old code passed the judge that time, so
 the evidence for the fix is those figures and not the verdict. It changes nothing for a worker whose whole process is niced, as under `cluster up`.
 
@@ -62,7 +62,7 @@ The figures are the judge's checks in the three runs of the final code.
 | No reply is malformed, a bug, damage, or a groundless refusal | 181,909 checks | Kept |
 | After the faults every commit has an outcome, builds end and all servers answer | 36 checks | Kept, but broken 29 times in one run before the fix |
 | Locked steps take under a second | Reported, not judged | Kept, but by only 5 ms in an overloaded run before the fix |
-| Commit p99 rises by less than 20% | `bench rise` | Not reached here; see [ingest](../../docs/performance/ingest.md) |
+| Commit p99 rises by less than 20% | `bench rise` | Not reached here; see [ingest](../../docs/performance/build.md#ingest-during-a-build) |
 | Commits resume within 3 s | The failover check | Not reached here |
 | A release reads what earlier ones stored, and an upgrade needs no stop | `StoredTableTest`, `bin/test-upgrade` | Not reached here |
 | Damage gives an error, imported files stay as they are, and Iceberg clients get right rows or an error | `bin/test`, and 17 black-box cases of the faults of 0.1 | All 17 pass on the final code |

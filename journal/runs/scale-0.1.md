@@ -2,7 +2,7 @@
 
 These runs are of release 0.1.0 and the commits that led to its update. They describe that code, not today's.
 
-The first two sections are from separate machines, and the rest from one. [deployment.md](../../docs/deployment.md) extrapolates to 30 billion rows.
+The first two sections are from separate machines, and the rest from one. [A later section](figures-before-0.5.md#what-30-billion-rows-would-cost-on-s3) extrapolates to 30 billion rows.
 Nothing has run on S3 itself. Each figure is one run unless a range is given.
 
 ## Three billion rows
@@ -58,13 +58,13 @@ ones are a large part of a build. The stores were 40 to 60% busy while the key w
 | Longest locked step | 23 ms | 43 ms |
 
 Three builds ran beside a round of settling and took 28.5, 16.5 and 19.9 s. They count in the times and the latencies, but not in the CPU, bytes and requests. The key builds of
-26 and 41 s were [held back](../../docs/build-protocol.md) for about half their time, and the second also moved little for 9 s for no known reason. All 211 lookups after the builds were right. These indexes were not verified in full.
+26 and 41 s were [held back](../../docs/architecture.md#builds) for about half their time, and the second also moved little for 9 s for no known reason. All 211 lookups after the builds were right. These indexes were not verified in full.
 
 **Other machines give other figures.** With no ingest, 32 workers of 4 cores and 24 MinIOs took 12.5 s for the key and 7 s for the postcode (0182c59). Two such
 workers took 92 s for the key, so their efficiency is only 46%.
 
 **The stores' layout matters.** At f9a6b12 and before, with no upload stores, the key took 101 s on 104 cores and the write p99 rose from 119 to 437 ms. That layout was not measured again.
-[The journal](../separate-machines.md) has the steps.
+[The journal](../decisions/separate-machines.md) has the steps.
 
 ## 527 workers
 
@@ -132,7 +132,7 @@ The p99 during the build leaves out the outage and the next 10 s. It rests on ov
 
 **Three of the five runs on 8 cores miss the promise, because of the outage.** The writers do not slow down, so thousands of writes wait for the servers. Five cold JVMs and the
 writers then saturate the 8 cores, and in those runs the backlog lasted 30 to 40 s from the kill. The limit is ours: the CPU that a node needs to start and to compile its code.
-[The journal](../restarting-under-load.md) has what was tried.
+[The journal](../decisions/restarting-under-load.md) has what was tried.
 
 ## Restarts
 

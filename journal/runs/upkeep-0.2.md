@@ -1,6 +1,6 @@
 # Maintenance at two sizes, releases 0.2 and 0.3
 
-Both pairs of runs had eight MinIOs of 2 cores, one server and two workers of 8, on different days. Every answer was right. [The manual](../../docs/performance/upkeep.md) has the later pair, of `a27b617e`.
+Both pairs of runs had eight MinIOs of 2 cores, one server and two workers of 8, on different days. Every answer was right. [The manual](figures-before-0.5.md#settling-and-other-maintenance) has the later pair, of `a27b617e`.
 
 | Release 0.2.0, 420 s after 90 s of warming | 300 million | 3 billion |
 | --- | ---: | ---: |

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ..load.api import peek
 from ..load.follower import CATALOG, catalog_properties
+from ..load.pipe import CHECK_HISTORY
 from ..record import HELD_LEVEL, Json
 from .clock import Clock
 from .disk import Disk
@@ -41,7 +42,6 @@ NODE_OPTIONS = [
     "--set=file_rows=500",
 ]
 HOLD_LEVEL = f"--feature-level={HELD_LEVEL}"
-_CHECK_HISTORY = Path(__file__).parents[3] / "bin/check-history"
 _FURTHER_STORES = ["data-1", "data-2", "upload-1", "upload-2"]
 _LOOPBACK = "127.0.0.1"
 _JAVA_OPTIONS = "-Xmx768m -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:+ExitOnOutOfMemoryError"
@@ -53,7 +53,7 @@ class Cluster:
     def __init__(
         self, program: Path, first: Path, folder: Path, separate: bool, faketime: Path | None, settings: list[str]
     ) -> None:
-        """Nodes run the program `first` until they are upgraded."""
+        """Nodes run the program `first` until they are upgraded. An older one may not know the settings."""
         self.servers: list[Node] = []
         self.workers: list[Node] = []
         self.lake = str(folder / "lake")
@@ -80,6 +80,7 @@ class Cluster:
         node.command[:] = [
             str(self._program) if word == str(self._first) else word for word in node.command if word != HOLD_LEVEL
         ]
+        node.command += self._overrides if self._first != self._program else []
 
     @property
     def nodes(self) -> list[Node]:
@@ -176,7 +177,8 @@ class Cluster:
         store = f"s3://{BUCKET}/tidemark" if self._minio_port else self._folder / "store" / "tidemark"
         node.command += [str(self._first), "node", f"--role={role}", f"--name={name}", f"--store={store}"]
         node.command += [f"--listen={host}:{port}", f"--url={node.peer_url}", f"--dir={node.folder}"]
-        node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS, *self._overrides]
+        node.command += [f"--allow={self.lake}", "--slots=3", *NODE_OPTIONS]
+        node.command += self._overrides if self._first == self._program else []
         node.command += [f"--allow={self.source}", f"--catalog={CATALOG}={self._folder}/catalog.properties"]
         node.command += [f"{further.option}={further.address}" for further in self.further]
         node.command += [HOLD_LEVEL] if role == "server" else []
@@ -187,7 +189,7 @@ class Cluster:
     def _start_java_writer(self) -> Node:
         """It runs beside the clients, and reaches the store with no link between."""
         url, name = f"http://{_LOOPBACK}:{next(self._ports)}", "java-writer"
-        command = [str(_CHECK_HISTORY), name, url, *(server.url for server in self.servers)]
+        command = [str(CHECK_HISTORY), name, url, *(server.url for server in self.servers)]
         log = self._folder / f"{name}.log"
         writer = Node(name, _LOOPBACK, url, url, self._folder / name, log, command, self._environment)
         writer.start()

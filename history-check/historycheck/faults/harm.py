@@ -41,13 +41,22 @@ async def harm(cluster: Cluster, kind: Kind, victims: list[Node]) -> AsyncIterat
             _stop(cluster, kind, victims)
         stopped = time.monotonic()
         yield
+        if kind.wakes_cut_off:
+            # It cannot tell that time has passed, and has only its peers to learn from.
+            _wake(kind, victims, stopped)
+            await asyncio.sleep(2)
+            return
     if kind.process == "freeze":
-        for node in victims:
-            if kind.stops_clocks and node.lost_time:
-                node.lost_time.add(time.monotonic() - stopped)
-            node.send(signal.SIGCONT)
+        _wake(kind, victims, stopped)
     elif kind.process:
         await _restart(cluster, kind, victims)
+
+
+def _wake(kind: Kind, victims: list[Node], stopped: float) -> None:
+    for node in victims:
+        if kind.stops_clocks and node.lost_time:
+            node.lost_time.add(time.monotonic() - stopped)
+        node.send(signal.SIGCONT)
 
 
 def _stop(cluster: Cluster, kind: Kind, victims: list[Node]) -> None:

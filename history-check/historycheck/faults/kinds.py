@@ -8,7 +8,7 @@ from .link import Mode
 
 @dataclass(frozen=True)
 class Kind:
-    victims: Literal["one", "server", "worker", "half", "workers", "all"] = "one"
+    victims: Literal["one", "server", "worker", "half", "most servers", "workers", "all"] = "one"
     process: Literal["kill", "terminate", "freeze", "power"] | None = None
     disk: Literal["old", "empty"] | None = None
     store_link: Mode | None = None
@@ -17,6 +17,7 @@ class Kind:
     packets: Literal["peers", "one-way", "peers-and-store", "everyone"] | None = None
     moves_clock: bool = False
     stops_clocks: bool = False
+    wakes_cut_off: bool = False
 
 
 KINDS = {
@@ -48,6 +49,8 @@ KINDS = {
     "partition-from-everyone": Kind(packets="everyone"),
     "clock-jump": Kind(moves_clock=True),
     "suspend": Kind(process="freeze", stops_clocks=True),
+    "suspend-without-store": Kind("server", "freeze", store_link=Mode.SILENT, stops_clocks=True, wakes_cut_off=True),
+    "suspend-most": Kind("most servers", "freeze", store_link=Mode.SILENT, stops_clocks=True, wakes_cut_off=True),
     "power-cut": Kind(process="power"),
     "power-cut-all": Kind("all", process="power"),
     "lose-node": Kind(process="power", disk="empty"),

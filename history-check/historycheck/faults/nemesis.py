@@ -92,8 +92,8 @@ class Nemesis:
                 ahead = self._move_clock(victims[0]) if kind.moves_clock else 0
                 async with harm(self._cluster, kind, victims):
                     await asyncio.sleep(min(seconds, max(1, self._until - start)))
-                if kind.stops_clocks and victims[0].lost_time:
-                    ahead = -victims[0].lost_time.seconds
+                if kind.stops_clocks:
+                    ahead = -max(node.lost_time.seconds for node in victims if node.lost_time)
             urls = [node.peer_url for node in victims]
             add_fault(self._folder, Fault(name, start, now(), urls, ahead, delays_clients=kind.packets == "everyone"))
 
@@ -113,6 +113,8 @@ class Nemesis:
                 return cluster.workers
             case "worker":
                 return [self._random.choice(cluster.workers)]
+            case "most servers":
+                return self._random.sample(cluster.servers, min(2, max(1, len(cluster.servers) - 1)))
             case "half":
                 return self._random.sample(cluster.nodes, len(cluster.nodes) // 2)
             case "one" if self._random.random() < 0.35:

@@ -26,7 +26,7 @@ async def trial(folder: Path, options: Namespace) -> None:
         arguments += [f"--worker={node.peer_url}" for node in cluster.workers]
         arguments += [f"--java-writer={cluster.java_writer.url}", f"--lull={options.lull}"]
         arguments += [f"--source={cluster.source}", f"--bulk-rows={options.bulk_rows}"]
-        arguments += [f"--delta-source={cluster.source / 'delta'}"]
+        arguments += [f"--delta-source={cluster.source / 'delta'}", *(["--engines"] if options.engines else [])]
         clients = await asyncio.create_subprocess_exec(
             sys.executable,
             "-m",
@@ -45,7 +45,8 @@ async def trial(folder: Path, options: Namespace) -> None:
                 for node in cluster.nodes:
                     if node.has_exited():
                         add_fault(folder, Fault("exited-unasked", now(), now(), [node.peer_url]))
-                clients.terminate()
+                if clients.returncode is None:
+                    clients.terminate()
             if await clients.wait():
                 raise SystemExit("Cannot finish the record: the clients failed.")
         finally:

@@ -1,45 +1,46 @@
-"""Judges the scans of a table that is deleted from by condition, one deletion at a time."""
+"""Judges the deletions by condition of a table, which are made one at a time."""
 
 from collections import Counter, defaultdict
 
-from ..load.tables import ALL_COLUMNS
 from ..record import Call, Json, Row
 from .commits import Commit
-from .model import Model, matcher
+from .keys import row_matcher
+from .model import Model
 from .order import HighWater
 from .verdict import Promise, Verdict
 
 
 def judge_deletions(
     definition: Json, calls: list[Call], commits: list[Commit], seen: HighWater, verdict: Verdict
-) -> None:
-    """A deletion must kill, all at its own instant, just the rows that matched at one instant while it ran."""
+) -> dict[int, set[Row]]:
+    """Each must kill just the rows that matched at one instant while it ran. Returns them by the deletion's instant."""
     writes = {call.reply["instant"]: commit for commit in commits if (call := commit.acknowledgement)}
     deletions = _first_attempts(calls, verdict)
     scans = defaultdict(list)
     for call in calls:
-        if call.kind == "scan" and call.ok:
+        if call.kind == "scan" and call.ok and call.reply["instant"] in deletions and "limit" not in call.request:
             scans[call.reply["instant"]].append(call)
 
     model = Model(definition)
     written_at: dict[Row, int] = {}
-    killed: set[Row] = set()
-    for instant in sorted({*writes, *deletions, *scans}):
+    killed: dict[int, set[Row]] = {}
+    for instant in sorted({*writes, *deletions}) if deletions else []:
         if commit := writes.get(instant):
             for part in commit.parts:
                 model.apply(part, supersedes=not commit.is_first_import)
                 written_at |= dict.fromkeys(part["rows"], instant)
         if deletion := deletions.get(instant):
-            live = model.select(lambda row: row not in killed)
-            matching = filter(matcher(deletion.request, [ALL_COLUMNS.index(deletion.request["column"])]), live)
+            matching = model.select(row_matcher(deletion.request, [deletion.request["column"]]))
             ages = {row: written_at[row] for row in matching}
             left = {row for scan in scans[instant] for row in scan.reply["rows"]}
             began = max([seen.before(deletion.start)[0], *(at for row, at in ages.items() if row not in left)])
-            killed |= {row for row, at in ages.items() if at <= began}
+            killed[instant] = {row for row, at in ages.items() if at <= began}
+            model.remove(killed[instant])
         for scan in scans[instant]:
-            wanted, got = Counter(model.select(lambda row: row not in killed)), Counter[Row](scan.reply["rows"])
+            wanted, got = Counter(model.select(lambda row: True)), Counter[Row](scan.reply["rows"])
             evidence = "lacks", list(wanted - got)[:2], "and has too many:", list(got - wanted)[:2]
             verdict.require(Promise.DURABLE, wanted == got, scan, *evidence)
+    return killed
 
 
 def _first_attempts(calls: list[Call], verdict: Verdict) -> dict[int, Call]:

@@ -34,7 +34,7 @@ def judge_errors(
     promise = Promise.HONEST_ERRORS
     own_index = {call.line for build in builds for call in build.calls}
     made_earlier = bool(key) and not any(call.reply.get("expected_columns") for call in calls)
-    guarded = _refusals_to_wipe(key, commits) if made_earlier else set()
+    guarded = _refusals_to_wipe(key, calls, commits) if made_earlier else set()
     for call in calls:
         # A lookup that waited while its index's name passed to another index may not fit that one.
         overtaken = call.kind == "lookup" and call.line not in own_index and call.error == "invalid"
@@ -53,8 +53,8 @@ def judge_errors(
                 verdict.require(promise, age >= request_seconds, call, f"after {age:.1f} s:", call.reply)
 
 
-def _refusals_to_wipe(key: list[str], commits: list[Commit]) -> set[int]:
-    """A table of 0.4.0 cannot tell which columns were added, so it refuses a file that would wipe a value in any."""
+def _refusals_to_wipe(key: list[str], calls: list[Call], commits: list[Commit]) -> set[int]:
+    """A table of 0.4.0 cannot tell which columns were added, so it refuses input that would wipe a value in any."""
 
     def key_of(row: Row) -> Row:
         return tuple(row[ALL_COLUMNS.index(name)] for name in key)
@@ -66,10 +66,11 @@ def _refusals_to_wipe(key: list[str], commits: list[Commit]) -> set[int]:
         rows = (row for part in sent if part["kind"] != "deletes" for row in part["rows"] if key_of(row) in keys)
         return any(row[position] is not None for row in rows for position in missing)
 
+    inputs = [(call, commit.parts) for commit in commits for call in commit.attempts if "files" in call.request]
+    inputs += [(call, [call.request]) for call in calls if call.kind == "upload" and call.request["kind"] == "rows"]
     return {
         call.line
-        for commit in commits
-        for call in commit.attempts
-        if call.error == "invalid" and "files" in call.request and "lacks the columns" in call.reply["message"]
-        if any(may_wipe(file, call.end) for file in commit.parts)
+        for call, files in inputs
+        if call.error == "invalid" and "lacks the columns" in call.reply["message"]
+        if any(may_wipe(file, call.end) for file in files)
     }

@@ -5,7 +5,7 @@ from itertools import pairwise
 from math import inf
 from statistics import median
 
-from ..load.tables import ADDED_TYPES
+from ..load.tables import ADDED_TYPES, ALL_COLUMNS
 from ..record import Call, Fault, Json
 from .builds import Build
 from .commits import Commit
@@ -17,6 +17,8 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
     calls = [call for call in calls if call.kind != "stats"]
     acknowledged = [commit for commit in commits if commit.acknowledgement]
     lookups = [call for call in calls if call.kind == "lookup" and call.ok]
+    reads = lookups + [call for call in calls if call.kind == "scan" and call.ok]
+    outages = [fault for fault in faults if fault.kind in ("store-away", "store-silent")]
     scanned = [call.reply["stats"]["files_scanned"] for call in lookups if "stats" in call.reply]
     ends = [(build, max(build.statuses, key=lambda call: call.start)) for build in builds if build.statuses]
     return {
@@ -51,6 +53,17 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
             if build.columns[0] in ADDED_TYPES
             for call in build.calls
         ),
+        "lookups_by_terms": sum(
+            call.ok and call.kind == "lookup"
+            for build in builds
+            if not set(build.columns) <= set(ALL_COLUMNS)
+            for call in build.calls
+        ),
+        "reads_of_delta": sum(call.table.startswith("followed_delta") for call in reads),
+        "reads_with_no_store": sum(
+            any(fault.start < call.start and call.end < fault.end for fault in outages) for call in reads
+        ),
+        "queries": Counter(f"{call.server} {_outcome(call)}" for call in calls if call.kind == "query"),
         "share_of_lookups_with_no_scan": round(scanned.count(0) / max(1, len(scanned)), 3),
         "errors": Counter(call.error or "no reply" for call in calls if not call.ok),
         "builds": Counter(last.reply["state"] for _, last in ends),
@@ -58,6 +71,10 @@ def figures(calls: list[Call], commits: list[Commit], builds: list[Build], fault
         "bytes_from_peers": _bytes_from_peers(totals),
         "lock_ms": _spread([ms for _, last in ends for ms in last.reply["lock_ms"].values() if ms is not None]),
     } | _pauses(calls, acknowledged, faults)
+
+
+def _outcome(query: Call) -> str:
+    return "failed" if not query.ok else "served" if query.note.get("indexed", True) else "scanned"
 
 
 def _automatic_key_indexes(calls: list[Call]) -> int:

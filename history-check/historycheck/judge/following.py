@@ -2,8 +2,10 @@
 
 from collections import Counter
 
-from ..load.tables import ALL_COLUMNS
 from ..record import NO_REPLY, Call, Row
+from .connectors import judge_query
+from .order import HighWater
+from .source import Source, matching_rows
 from .verdict import Promise, Verdict
 
 _POSSIBLE = {
@@ -12,60 +14,73 @@ _POSSIBLE = {
     "drop": {"not_found"},
     "scan": {"expired"},
     "lookup": {"expired", "not_found"},
+    "verify": {"expired"},
 }
 
 
 def judge_following(calls: list[Call], verdict: Verdict) -> int:
     """Takes the calls of one table, and returns how many of its reads were answered."""
-    changes = [call for call in calls if call.kind == "source"]
-    answered = 0
+    source = Source(calls)
+    reads = [call for call in calls if call.kind in ("scan", "lookup") and call.ok]
+    drops = [call for call in calls if call.kind == "drop"]
     for call in calls:
         if call.status != NO_REPLY and call.kind != "plan":
             possible = call.ok or call.error in _POSSIBLE.get(call.kind, set()) | {"unavailable"}
             verdict.require(Promise.HONEST_ERRORS, possible, call, call.reply if not call.ok else "")
         if call.kind == "status" and call.ok:
             verdict.require(Promise.STATES_ARE_FINAL, call.reply["state"] != "failed", call, call.reply.get("reason"))
-        elif call.kind in ("scan", "lookup") and call.ok:
-            _judge_answer(call, changes, verdict)
-            answered += 1
-        elif call.error == "expired":
-            verdict.require(Promise.RETENTION, _may_have_expired(call, changes), call, "is expired for no reason")
+        elif call.kind == "verify" and call.ok:
+            verdict.require(Promise.EXACT, call.reply["exact"], call, "found", call.reply)
+        elif call.kind == "query":
+            judge_query(call, source, verdict)
+        elif call.kind == "lookup" and call.error == "not_found":
+            dropped = any(drop.note["index"] == call.note["index"] and drop.start < call.end for drop in drops)
+            verdict.require(Promise.STATES_ARE_FINAL, dropped, call, "lost an index that nobody dropped")
+        elif call.says_expired:
+            verdict.require(Promise.RETENTION, _may_have_expired(call, source, reads), call, call.request, call.reply)
+    for read in reads:
+        _judge_answer(read, source, verdict)
+    _judge_sequence(reads, source, verdict)
     audited = any(call.ok and call.note.get("final") for call in calls)
     verdict.require(Promise.RECOVERS, audited, "No server gave a last scan of", calls[0].table)
-    return answered
+    return len(reads)
 
 
-def _judge_answer(read: Call, changes: list[Call], verdict: Verdict) -> None:
+def _judge_answer(read: Call, source: Source, verdict: Verdict) -> None:
     snapshot = read.reply.get("snapshot_id")
-    allowed = {change.reply["snapshot_id"] for change in _may_read(read, changes)}
+    allowed = {change.reply["snapshot_id"] for change in source.visible_to(read)}
     verdict.require(Promise.FRESH, snapshot in allowed, read, "read snapshot", snapshot, "and not one of", allowed)
-    rows: list[Row] = next(
-        (change.request["rows"] for change in changes if change.reply["snapshot_id"] == snapshot), []
-    )
-    if read.kind == "lookup":
-        column = ALL_COLUMNS.index(read.note["column"])
-        rows = [row for row in rows if row[column] in read.request["in"]]
+    change = source.origins.get(snapshot)
+    expected = matching_rows(change, read) if change else Counter()
+    if "count" in read.reply:
+        verdict.require(Promise.EXACT, read.reply["count"] == expected.total(), read, "should count", expected.total())
+        return
     if read.note.get("covered"):
         fetches = read.reply["stats"]["data_reads"]
         verdict.require(Promise.INDEX_ANSWERS, fetches == 0, read, "made", fetches, "fetches")
-    expected = Counter(rows)
     found: Counter[Row] = Counter(read.reply["rows"])
     promise = Promise.EXACT if read.kind == "lookup" else Promise.DURABLE
     verdict.require(promise, expected == found, read, "lacks", expected - found, "and has", found - expected)
 
 
-def _may_read(read: Call, changes: list[Call]) -> list[Call]:
-    """The changes that made a snapshot current which this read may see."""
-    if "snapshot_id" in read.request:
-        return [change for change in changes if change.reply["snapshot_id"] == read.request["snapshot_id"]]
-    acknowledged = sum(change.end <= read.start - read.request.get("max_lag_ms", 0) / 1000 for change in changes)
-    return [change for change in changes[max(0, acknowledged - 1) :] if change.start <= read.end]
+def _judge_sequence(reads: list[Call], source: Source, verdict: Verdict) -> None:
+    """What one read has shown, a later one must show too, though the source's writer is still waiting for its reply."""
+    turns = [
+        (possible, read)
+        for read in reads
+        if "snapshot_id" not in read.request and (possible := source.turns_shown_by(read))
+    ]
+    shown = HighWater((min(possible), read) for possible, read in turns)
+    for possible, read in turns:
+        if "max_lag_ms" not in read.request:
+            turn, witness = shown.before(read.start)
+            verdict.require(Promise.FRESH, max(possible) >= turn, read, "read an earlier snapshot than", witness)
 
 
-def _may_have_expired(read: Call, changes: list[Call]) -> bool:
-    """The source must have expired a snapshot or rolled one back since it had the one that was asked for."""
-    return any(
-        asked.start < change.start < read.end and change.request["operation"] in ("expire", "rollback")
-        for asked in _may_read(read, changes)[:1]
-        for change in changes
+def _may_have_expired(read: Call, source: Source, answered: list[Call]) -> bool:
+    """A snapshot that was rolled back may never have been followed. One that was followed goes only with its files."""
+    asked = source.visible_to(read)[0]
+    followed = any(
+        one.reply.get("snapshot_id") == asked.reply["snapshot_id"] and one.end < read.start for one in answered
     )
+    return source.has_expired(asked, read.end) or (source.has_rolled_back(asked, read.end) and not followed)

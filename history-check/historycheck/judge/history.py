@@ -13,7 +13,7 @@ from .existence import judge_columns, judge_existence
 from .figures import figures
 from .following import judge_following
 from .instants import judge_freshness, judge_retention
-from .levels import judge_levels
+from .levels import judge_levels, without_refusals_by_old_nodes
 from .limits import judge_limits
 from .order import HighWater
 from .plans import judge_plans
@@ -38,6 +38,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
 
     clocks = [0, *(fault.clock_seconds for fault in faults)]
     skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
+    record = without_refusals_by_old_nodes(record, faults, skew)
     late_creations = 0
     commits_by_level: Counter[int] = Counter()
     all_commits: list[Commit] = []
@@ -56,11 +57,9 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_existence(calls, faults, verdict)
         judge_columns(calls, verdict)
         judge_freshness(calls, seen, timeline, verdict)
-        judge_retention(definition["retain_seconds"] - skew, calls, commits, timeline, verdict)
-        if any(call.kind == "delete" for call in calls):
-            judge_deletions(definition, calls, commits, seen, verdict)
-        else:
-            judge_answers(definition, calls, commits, builds, verdict)
+        judge_retention(definition["retain_seconds"] - _CLOCK_SKEW_SECONDS, calls, commits, timeline, verdict)
+        deleted = judge_deletions(definition, calls, commits, seen, verdict)
+        judge_answers(definition, calls, commits, deleted, builds, verdict)
         judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, verdict)
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)

@@ -22,6 +22,14 @@ def judge_freshness(calls: list[Call], seen: HighWater, timeline: Timeline, verd
                 Promise.FRESH, instant >= known, call, "read instant", instant, "after", witness, "saw", known
             )
         verdict.require(Promise.FRESH, call.reply.get("header_instant", instant) == instant, call, "names two instants")
+    # Only a change of rows is sure to make a snapshot.
+    changed = HighWater(
+        (call.reply["instant"], call) for call in calls if call.ok and call.kind in ("commit", "delete")
+    )
+    for call in calls:
+        if call.kind == "query" and call.ok and not call.reads_the_past:
+            known, witness = changed.before(call.start)
+            verdict.require(Promise.FRESH, call.reply["instant"] >= known, call, "loaded a snapshot before", witness)
 
 
 def judge_retention(
@@ -35,18 +43,21 @@ def judge_retention(
     stood += [(call.reply["instant"], call.start) for call in calls if _is_a_read(call) and not call.reads_the_past]
     instants = sorted(instant for instant, _ in stood)
     replaced_after = [0.0, *accumulate((start for _, start in sorted(stood)), max)]
+    paged = {call.note["chain"]: call.reply["instant"] for call in calls if call.ok and "chain" in call.note}
     for call in calls:
-        if call.kind not in ("scan", "lookup") or not call.reads_the_past:
+        if call.kind not in ("scan", "lookup", "plan"):
             continue
-        at = call.reply["instant"] if call.ok else timeline.meant_by(call.request)[0]
-        if call.ok:
+        if call.ok and call.reads_the_past:
+            at = call.reply["instant"]
             oldest, witness = horizon.before(call.start)
             verdict.require(
                 Promise.RETENTION, at >= oldest, call, "read", at, "after", witness, "gave the oldest as", oldest
             )
-        elif call.error == "expired":
-            age = call.end - replaced_after[bisect_right(instants, at)]
-            verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {at} within {age:.1f} s")
+        elif call.says_expired:
+            asked = call.note.get("at") or paged.get(call.note.get("chain"))
+            asked = asked or (timeline.meant_by(call.request)[0] if call.reads_the_past else None)
+            age = call.end - (call.start if asked is None else replaced_after[bisect_right(instants, asked)])
+            verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {asked} within {age:.1f} s")
 
 
 def _is_a_read(call: Call) -> bool:

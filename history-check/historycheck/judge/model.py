@@ -23,6 +23,9 @@ class Model:
             else:
                 self._rows[key] = [row] if supersedes else [*self._rows.get(key, []), row]
 
+    def remove(self, rows: set[Row]) -> None:
+        self._rows = {key: [row for row in kept if row not in rows] for key, kept in self._rows.items()}
+
     def select(self, matches: Callable[[Row], bool]) -> list[Row]:
         return list(filter(matches, chain.from_iterable(self._rows.values())))
 
@@ -40,7 +43,7 @@ def matcher(request: Json, positions: list[int]) -> Callable[[Row], bool]:
     test = _test(request)
     if len(positions) == 1:
         return lambda row: (value := row[positions[0]]) is not None and test(value)
-    return lambda row: None not in (values := [row[position] for position in positions]) and test(values)
+    return lambda row: row[positions[0]] is not None and test([row[position] for position in positions])
 
 
 def _test(request: Json) -> Callable[[Any], bool]:
@@ -54,4 +57,9 @@ def _test(request: Json) -> Callable[[Any], bool]:
             return lambda value: value[:last] == prefix[:last] and value[last].startswith(prefix[last])
         return lambda value: bool(value[: len(prefix)] == prefix)
     low, high = request.get("from"), request.get("to")
-    return lambda value: (low is None or value >= low) and (high is None or value < high)
+    return lambda value: (low is None or rank(value) >= rank(low)) and (high is None or rank(value) < rank(high))
+
+
+def rank(value: Any) -> Any:
+    """Several values compare in turn, with nulls first."""
+    return [(one is not None, one) for one in value] if isinstance(value, (list, tuple)) else value

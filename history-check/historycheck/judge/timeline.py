@@ -49,6 +49,12 @@ def judge_timeline(timeline: Timeline, commits: list[Commit], clock_skew: float,
             verdict.require(promise, first is event, event, "repeats", first)
             possible = commit is not None and (commit.in_doubt or commit.acknowledgement is not None)
             verdict.require(promise, possible, event, "was refused or never sent")
+    acknowledged = {done.reply["instant"] for commit in commits if (done := commit.acknowledgement)}
+    for call in {call.line: call for _, call in timeline.sightings}.values():
+        listed = {event["instant"] for event in call.reply["events"]}
+        span = range(min(listed), max(listed))
+        left_out = [instant for instant in acknowledged - listed if instant in span]
+        verdict.require(promise, not left_out, call, "leaves out the commits at", left_out)
     for request_id, commit in by_request.items():
         if (done := commit.acknowledgement) and (own := shown.get(request_id)):
             verdict.require(promise, own["instant"] == done.reply["instant"], done, "got", done.reply, "but is", own)

@@ -31,6 +31,7 @@ class Verdict:
         self.checks: Counter[Promise] = Counter()
         self.violations: defaultdict[Promise, list[str]] = defaultdict(list)
         self.figures: Json = {}
+        self.required: list[str] = []
 
     def require(self, promise: Promise, holds: bool, *evidence: object) -> None:
         self.checks[promise] += 1
@@ -40,7 +41,11 @@ class Verdict:
     @property
     def passed(self) -> bool:
         """A promise that the record never tested does not pass."""
-        return not self.violations and all(self.checks[promise] for promise in Promise)
+        return not self.violations and not self._lacking and all(self.checks[promise] for promise in Promise)
+
+    @property
+    def _lacking(self) -> list[str]:
+        return [name for name in self.required if not self.figures.get(name)]
 
     def text(self) -> str:
         lines = []
@@ -49,7 +54,7 @@ class Verdict:
             outcome = f"BROKEN {len(broken)}x" if broken else "kept" if self.checks[promise] else "UNTESTED"
             lines.append(f"{outcome:<12}{self.checks[promise]:>8} checks  {promise.value}")
             lines += [f"    {evidence[:600]}" for evidence in broken[:5]]
-        return "\n".join(lines)
+        return "\n".join(lines + [f"UNTESTED: the record has no {name}" for name in self._lacking])
 
     def summary(self) -> Json:
         violations = {promise.name.lower(): len(broken) for promise, broken in self.violations.items()}

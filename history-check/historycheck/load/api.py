@@ -134,8 +134,11 @@ def _decode(request: Json, response: http.client.HTTPResponse, content: bytes, c
         if isinstance(reply.get("error"), dict) and "filter" in request:
             return {"error": reply["error"]["type"], "message": reply["error"]["message"]}
         if request.get("addresses") and "rows" in reply:
-            # The model knows no addresses, so only their number is judged.
-            reply["count"] = len(reply.pop("rows"))
+            # The model knows no addresses, so they need only differ and be of the right number.
+            addresses = list(map(json.dumps, reply.pop("rows")))
+            reply["count"] = len(addresses)
+            if len(set(addresses)) < len(addresses):
+                reply["malformed"] = "an address that came twice"
         elif isinstance(reply.get("rows"), list):
             reply["rows"] = [[row.get(name) for name in columns] for row in reply["rows"]]
             reply.pop("columns", None)

@@ -4,6 +4,7 @@ import json
 import sys
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 from deltalake import DeltaTable
 
 from ..record import Json
@@ -27,6 +28,11 @@ def apply(table: DeltaTable, schema: pa.Schema, change: Json) -> None:
             table.vacuum(retention_hours=0, dry_run=False, enforce_retention_duration=False, full=True)
 
 
+def places_of_keys(table: DeltaTable) -> dict[str, tuple[str, int]]:
+    keys = {file: pq.ParquetFile(file).read(["id"])["id"].to_pylist() for file in table.file_uris()}
+    return {key: (file, position) for file in keys for position, key in enumerate(keys[file])}
+
+
 def main(folder: str, *columns: str) -> None:
     schema = pa.schema([(name, pa.string()) for name in columns])
     cleaned_on_request = {"delta.logRetentionDuration": "interval 0 seconds", "delta.enableExpiredLogCleanup": "false"}
@@ -35,8 +41,10 @@ def main(folder: str, *columns: str) -> None:
         table = DeltaTable(folder)
         before = table.version()
         apply(table, schema, json.loads(line))
-        after = DeltaTable(folder).version()
-        print(json.dumps({"snapshot_id": after, "on_the_way": list(range(before + 1, after)), "file": ""}), flush=True)
+        after = DeltaTable(folder)
+        reply: Json = {"snapshot_id": after.version(), "on_the_way": list(range(before + 1, after.version()))}
+        reply |= {"id": after.metadata().id, "location": folder, "places": places_of_keys(after)}
+        print(json.dumps(reply), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,16 +1,19 @@
 """Runs the clients of all tables against the given servers, and leaves a record."""
 
 import signal
+import sys
 import threading
+import time
 from argparse import Namespace
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
 from ..record import NO_REPLY, Call, Recorder, now
 from .api import Api
 from .audit import audit
 from .bulk import Bulk
+from .engines import Engines
 from .flicker import flicker
 from .follower import Follower
 from .lake import Lake
@@ -36,7 +39,9 @@ def record(options: Namespace) -> None:
     large = [Session(run, bulk_table(options.seed, options.bulk_rows))] if options.bulk_rows else []
     bulks = [Bulk(session) for session in large]
     followers = [Follower(run, options.source)] if options.source else []
-    pruner = Pruner(run)
+    pruners = [Pruner(run, ["id"]), Pruner(run, [])]
+    own = sessions + [pruner.session for pruner in pruners]
+    engines = Engines(run, options.dir) if options.engines else None
     signal.signal(signal.SIGTERM, lambda *_: run.stopping.set())
 
     def end_load() -> None:
@@ -46,16 +51,21 @@ def record(options: Namespace) -> None:
 
     def follow_delta() -> None:
         """That needs the newest feature level, so it begins amid the faults."""
-        if Client(pruner.session, "delta").await_newest_level():
+        if Client(pruners[0].session, "delta").await_newest_level():
             follower = Follower(run, options.delta_source, delta=True)
             followers.append(follower)
             follower.create()
-            _together(run, follower.clients())
+            _together(run, [*follower.clients(), *(engines.clients(follower) if engines else [])])
+
+    def subjects() -> list[Session | Follower]:
+        return [*own, *followers]
 
     try:
-        creations = [partial(_create, one) for one in [*sessions, *large, pruner.session]]
+        creations = [partial(_create, one) for one in own + large]
         _together(run, [*creations, *(one.create for one in followers)])
         _together(run, (bulk.build for bulk in bulks))
+        if engines:
+            engines.connect(followers[0])
         run.deadline = float("inf")
         print(LOAD_BEGINS, flush=True)
         builders = [Builder(session) for session in sessions]
@@ -63,13 +73,18 @@ def record(options: Namespace) -> None:
         clients += [partial(_read_totals, run, worker) for worker in options.worker]
         clients += [work for follower in followers for work in follower.clients()]
         clients += [work for bulk in bulks for work in bulk.clients()]
-        clients += pruner.clients()
+        clients += [work for pruner in pruners for work in pruner.clients()]
+        if engines:
+            clients += [work for subject in subjects() for work in engines.clients(subject)]
         clients += [follow_delta] if options.delta_source else []
         if options.java_writer:
             clients += [Writer(session, "java", options.java_writer).work for session in sessions]
         _together(run, [end_load, partial(recycle, run), partial(flicker, sessions[0]), *clients])
+        builders += [pruner.builder for pruner in pruners]
         _together(run, (partial(audit, builder, options.lull) for builder in builders))
-        _together(run, [pruner.audit, *(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
+        _together(run, [*(follower.audit for follower in followers), *(bulk.audit for bulk in bulks)])
+        if engines:
+            _together(run, (partial(engines.audit, subject) for subject in subjects()))
     except GaveUp as who:
         recorder.add(Call("gave_up", "", "", now(), now(), {"client": str(who)}, NO_REPLY, {}))
     finally:
@@ -78,7 +93,11 @@ def record(options: Namespace) -> None:
                 thread.join()
         for follower in followers:
             follower.close()
+        if engines:
+            engines.close()
         recorder.close()
+    if abs(step := time.time() - now()) > 1:
+        print(f"This machine's clock was set by {step:+.0f} s, so the timeline's times will not fit.", file=sys.stderr)
 
 
 def _create(session: Session) -> None:
@@ -113,10 +132,15 @@ def _together(run: Run, works: Iterable[Callable[[], None]]) -> None:
     def guarded(work: Callable[[], None]) -> None:
         try:
             work()
-        except BaseException:
+        except BaseException as failure:
+            print(f"A client ends the load: {failure!r}", file=sys.stderr)
             run.stopping.set()
             raise
 
     with ThreadPoolExecutor(max_workers=1000) as threads:
-        for outcome in [threads.submit(guarded, work) for work in works]:
+        outcomes = [threads.submit(guarded, work) for work in works]
+        # Python handles a signal that another thread has taken only once the main thread wakes.
+        while wait(outcomes, timeout=0.5).not_done:
+            pass
+        for outcome in outcomes:
             outcome.result()

@@ -3,7 +3,7 @@
 import itertools
 
 from ..record import HELD_LEVEL, Call, Json
-from ..terms import column_of
+from ..terms import column_of, in_list
 from .session import Client, Index, Session
 from .tables import ADDED_TYPES, INCLUDES, INDEXES
 
@@ -37,7 +37,8 @@ class Builder(Client):
         known = set(self.session.columns)
         possible = [choice for choice in INDEXES if set(map(column_of if takes_terms else str, choice[0])) <= known]
         columns, layout = self.random.choice([choice for choice in possible if choice[0] not in taken] or possible)
-        wanted = self.random.choice(INCLUDES) if layout == "sorted" else []
+        may_cover = layout == "sorted" and not any(map(in_list, columns[1:]))
+        wanted = self.random.choice(INCLUDES) if may_cover else []
         include = [name for name in wanted if name in self.session.columns]
         return self.define(columns, layout, include, max_rows_per_second)
 

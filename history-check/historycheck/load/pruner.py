@@ -1,33 +1,41 @@
-"""Deletes by condition from a table of its own, while a writer keeps replacing the same few keys."""
+"""Deletes by condition from a table of its own, beside a writer of the same few keys, builds, readers and upkeep."""
 
 import itertools
+import time
 from collections.abc import Callable
 
-from .audit import scan_everywhere
+from ..terms import column_of
+from .operator import Builder, Janitor
+from .reader import Reader
 from .session import Client, Run, Session
-from .tables import Table, name_prefix
+from .tables import INDEXES, Table, name_prefix
 from .writer import Writer
+
+_TERMS = [columns[0] for columns, _ in INDEXES]
 
 
 class Pruner(Client):
-    def __init__(self, run: Run) -> None:
-        name = f"{name_prefix(run.seed)}_pruned"
-        table = Table(name, ["id"], 200, retain_seconds=3600, request_seconds=86400, most_rows_per_part=20)
+    def __init__(self, run: Run, key: list[str]) -> None:
+        name = "_".join([name_prefix(run.seed), "pruned", *key])
+        table = Table(name, key, 200 if key else 50, retain_seconds=3600, request_seconds=86400, most_rows_per_part=20)
         super().__init__(Session(run, table), "pruner")
+        self.builder = Builder(self.session)
 
     def clients(self) -> list[Callable[[], None]]:
-        return [self._work, Writer(self.session, "w", self.run.servers[0]).work]
-
-    def audit(self) -> None:
-        scan_everywhere(self)
+        session, servers = self.session, self.run.servers
+        others = Writer(session, "w", servers[0]), Reader(session, "r", servers[-1]), Janitor(session, "janitor")
+        return [self._work, self.builder.work, *(other.work for other in others)]
 
     def _work(self) -> None:
         self.await_newest_level()
         for number in itertools.takewhile(lambda _: self.rest(0.5), itertools.count()):
-            column = self.random.choice(["postcode", "depot", "id"])
+            column = self.random.choice([term for term in _TERMS if column_of(term) in self.session.columns])
             condition = self.table.condition([column], "sorted", self.random)
             request = {"request_id": f"delete-{number}", "column": column} | condition
-            if (done := self.insist("delete", request)).ok:
+            # A node of the last release has no such route.
+            while (done := self.insist("delete", request)).error == "not_found":
+                time.sleep(0.1)
+            if done.ok:
                 # This shows the judge which of the commits that ran beside the deletion came before it.
                 self.insist("scan", {"at": done.reply["instant"]})
                 self.call("scan", {"at": done.reply["instant"] - 1})

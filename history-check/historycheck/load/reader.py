@@ -48,6 +48,8 @@ class Reader(Client):
 
     def _manner(self, index: Index) -> Json:
         manner: Json = {"order": "index"} if index.layout == "sorted" and self.random.random() < 0.3 else {}
+        if manner and self.session.newest_level and self.random.random() < 0.5:
+            manner["descending"] = True
         if index.include and self.random.random() < 0.7:
             manner["columns"] = sorted({*index.columns, *index.include, *self.table.key} & set(self.session.columns))
         return manner
@@ -68,7 +70,7 @@ class Reader(Client):
     def _read(self, kind: str, request: Json, note: Json) -> None:
         draw = self.random.random()
         if draw < 0.1:
-            self._pages(kind, request | {"limit": 1000 if kind == "scan" else self.random.choice([20, 300])}, note)
+            self._pages(kind, request | {"limit": 1000 if kind == "scan" else self.random.choice([2, 20, 300])}, note)
         elif draw < 0.2 and kind == "lookup":
             bare = {name: value for name, value in request.items() if name != "columns"}
             self.call(kind, bare | {self.random.choice(["count", "addresses"]): True}, note, self._server)
@@ -82,6 +84,7 @@ class Reader(Client):
         """The second asks any server for the same instant, and for neither the key nor the indexed column."""
         if (first := self.call("lookup", request, note, self._server)).ok:
             condition = {name: value for name, value in request.items() if name != "at_time"}
+            condition |= self.random.choice([{}, {"limit": self.random.choice([1, 7])}])
             self.call("lookup", condition | {"at": first.reply["instant"], "columns": ["stamp"]}, note)
 
     def _pages(self, kind: str, request: Json, note: Json) -> None:

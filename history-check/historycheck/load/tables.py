@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from datetime import date, timedelta
+from functools import partial
 from random import Random
 from typing import Any
 
@@ -41,6 +42,8 @@ INDEXES = [
     (["upper(no_spaces(recipient.postcode))"], "sorted"),
     (["parcels[].barcode"], "sorted"),
     (["lower(parcels[].barcode)"], "hash"),
+    (["depot", "weight"], "sorted"),
+    (["depot", "parcels[].barcode"], "sorted"),
 ]
 # What a sorted index includes, if its columns exist by then. The stamp is in each, so that rows can be told apart.
 # None covers all of a table's columns, so the judge can tell from a request whether it is covered.
@@ -104,11 +107,12 @@ class Table:
         added = (self.value(column, random) if column in columns else None for column in ADDED_TYPES)
         return identity, seq, None if random.random() < 0.02 else postcode, depot, stamp, *added
 
-    def condition(self, columns: list[str], layout: str, random: Random) -> Json:
-        def probe() -> Any:
-            values = [self.value(column, random) for column in columns]
-            return values if len(values) > 1 else values[0]
+    def probe(self, columns: list[str], random: Random) -> Any:
+        values = [self.value(column, random) for column in columns]
+        return values if len(values) > 1 else values[0]
 
+    def condition(self, columns: list[str], layout: str, random: Random) -> Json:
+        probe = partial(self.probe, columns, random)
         value = probe()
         choices: list[Json] = [{"equals": value}, {"in": [probe() for _ in range(random.choice([2, 10, 40]))]}]
         if layout == "sorted":

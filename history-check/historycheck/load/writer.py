@@ -32,13 +32,14 @@ class Writer(Client):
 
     def preload(self) -> None:
         """Gives the first builds many files to index. With a lake, a first import, whose repeated keys stay."""
-        numbers = [*range(self.table.ids), *range(0, self.table.ids, 50)]
+        repeated = range(50, self.table.ids, 50)
+        numbers = [*range(self.table.ids), *repeated, *([0] if repeated else [])]
         rows = [(f"S{number}", *self._row(COLUMNS)[1:]) for number in numbers]
         size = max(150, self.table.ids // 20)
         groups = [rows[start : start + size] for start in range(0, len(rows), size)]
         files = [self._file(group) for group in groups]
         # The keys of a smaller first import would be read, and its repeated ones resolved.
-        files += [self._file([]) for _ in range(MOST_FILES_OF_A_CHECKED_IMPORT)]
+        files += [self._file([]) for _ in range(MOST_FILES_OF_A_CHECKED_IMPORT) if repeated]
         if all(files):
             self.insist("commit", {"request_id": self._unique(), "files": files})
         else:
@@ -74,20 +75,25 @@ class Writer(Client):
     def _commit(self, batch: Batch) -> None:
         request = batch.request
         if self.random.random() < 0.05:
-            self._race(request)
+            self._meanwhile("commit", request, {})
         call = self.call("commit", request, server=self._home)
         while call.unknown:
             if batch.contents and not self.table.forgets_requests and self.random.random() < 0.2:
                 request = request | {"parts": [self._upload(content) for content in batch.contents]}
             call = self.call("commit", request)
+        if call.ok and self.random.random() < 0.3 and (indexes := list(self.session.indexes)):
+            # A stale server is likeliest to show right after a commit.
+            index = self.random.choice(indexes)
+            self._meanwhile("lookup", {"equals": self.table.probe(index.columns, self.random)}, index.note())
         # After a second upload nobody knows which of the two was committed.
         if call.ok and request is batch.request:
             self._committed.append(batch)
 
-    def _race(self, request: Json) -> None:
-        """Sends the same commit through some server at the same moment."""
+    def _meanwhile(self, kind: str, request: Json, note: Json) -> None:
+        """Calls some server, and does not wait for it."""
         server = self.random.choice(self.run.servers)
-        threading.Thread(target=self.run.api.call, args=("commit", self.table.name, server, request, {}, 2)).start()
+        wait = 2 if kind == "commit" else 20
+        threading.Thread(target=self.run.api.call, args=(kind, self.table.name, server, request, note, wait)).start()
 
     def _repeat(self, batch: Batch) -> None:
         """None of these may change the table."""
@@ -110,6 +116,9 @@ class Writer(Client):
         call = self.call("upload", content, server=self._home)
         while not call.ok:
             time.sleep(0.1)
+            if call.error == "invalid" and content["kind"] == "rows":
+                # A table of 0.4.0 wants to be told the nulls of a column that has been added meanwhile.
+                content = content | {"columns": self.session.columns}
             call = self.call("upload", content)
         return str(call.reply["part"])
 

@@ -3,17 +3,26 @@ package io.tidemark.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.Slice;
+import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.timeline.state.FileSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +88,56 @@ class ArchitectureTest {
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);
+    }
+
+    /** Otherwise it takes a {@link Storage}, or is a {@link StorageTask}. */
+    @Test
+    void aClassThatTakesTheWholeNodeNeedsMoreThanItsStorage() {
+        Set<String> takers = productClassesWith(
+                type -> type.getCodeUnits().stream().anyMatch(code -> hasTheWholeNode(code.getRawParameterTypes())));
+        takers.removeAll(productClassesWith(
+                type -> type.getCodeUnitAccessesFromSelf().stream().anyMatch(ArchitectureTest::needsTheWholeNode)));
+
+        assertThat(takers).as("those that only hand it to others").containsOnly("Host", "Task", "StorageTask");
+    }
+
+    private static boolean needsTheWholeNode(JavaCodeUnitAccess<?> call) {
+        return call.getTargetOwner().isEquivalentTo(NodeContext.class)
+                ? CLASSES.get(Storage.class).tryGetMethod(call.getName()).isEmpty()
+                : hasTheWholeNode(call.getTarget().getRawParameterTypes())
+                        && !outermost(call.getTargetOwner()).equals(outermost(call.getOriginOwner()));
+    }
+
+    private static boolean hasTheWholeNode(List<JavaClass> parameters) {
+        return parameters.contains(CLASSES.get(NodeContext.class));
+    }
+
+    /** A new maker needs a proof, as these have, unless it acts on the owner's or the source's word. */
+    @ParameterizedTest
+    @CsvSource({
+        "IndexFailed, BuildFailures AbortIndex SchemaFollowed",
+        "Cleaned, Cleanup ExpiryProof EarlyExpiry LostReceipts FilesWithdrawn",
+        "FilesWithdrawn, EarlyExpiry"
+    })
+    void fewClassesMakeARecordThatCannotBeUndone(String change, String makers) {
+        JavaClass made = CLASSES.get("io.tidemark.timeline.change." + change);
+        assertThat(made.getConstructors().stream()
+                        .flatMap(constructor -> constructor.getAccessesToSelf().stream())
+                        .map(call -> outermost(call.getOriginOwner()))
+                        .filter(maker -> !maker.equals(change)))
+                .containsOnly(makers.split(" "));
+    }
+
+    private static Set<String> productClassesWith(Predicate<JavaClass> test) {
+        return CLASSES.stream()
+                .filter(type -> !type.getName().matches("io\\.tidemark\\.(bench|simulation)\\..*"))
+                .filter(test)
+                .map(ArchitectureTest::outermost)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static String outermost(JavaClass type) {
+        return type.getEnclosingClass().map(ArchitectureTest::outermost).orElse(type.getSimpleName());
     }
 
     @Test

@@ -30,6 +30,10 @@ public enum HeapAccount {
     /** All that may be held for long. The rest is kept for commits and turns. */
     LASTING(ALL, 14),
     SORTS(LASTING, 8),
+    /** The bytes and decoded blocks of the inputs of merges. */
+    MERGES(LASTING, 8),
+    /** Rows of whole files that may be dead, until their keys have been compared. */
+    DOUBTS(LASTING, 4),
     /** The unsettled keys of all tables. */
     TAILS(LASTING, 6),
 

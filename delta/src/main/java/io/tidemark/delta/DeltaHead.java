@@ -50,13 +50,17 @@ final class DeltaHead implements SourceHead {
                 : !since.getFirst().mark().equals(Commit.Mark.parse(position.listing()))) {
             throw following.replaced();
         }
+        boolean hole = since.getFirst().version() > position.id() + 1;
+        List<Commit> kept = hole ? log.afterHole(position.id(), latest) : since;
         // Versions that had a feature which we cannot honour are passed over.
-        List<Commit> readable = since.stream()
-                                .anyMatch(commit -> commit.protocol() instanceof Protocol protocol
-                                        && protocol.objection().isPresent())
-                        || since.getFirst().version() > position.id() + 1
+        List<Commit> readable = kept.stream()
+                        .anyMatch(commit -> commit.protocol() instanceof Protocol protocol
+                                && protocol.objection().isPresent())
                 ? List.of(last)
-                : since;
+                : kept;
+        if (hole) {
+            changes.put(readable.getFirst().version(), schema());
+        }
         for (Commit commit : readable) {
             if (commit.version() > position.id() && commit.metadata() instanceof Commit.Metadata metadata) {
                 changes.put(

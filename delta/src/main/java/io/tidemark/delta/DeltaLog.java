@@ -69,6 +69,24 @@ final class DeltaLog {
         return commits;
     }
 
+    /** The last commits of a log that was cleaned past a version: those from a checkpoint on that have the latest definition. */
+    List<Commit> afterHole(long version, Latest latest) {
+        long last = latest.commits.getLast().version();
+        long checkpoint = filesFrom(Math.max(version + 1, last - MOST_NEW_COMMITS))
+                .filter(file -> FileNames.isCheckpointFile(TableFolder.nameOf(file.location())))
+                .mapToLong(file -> FileNames.checkpointVersion(TableFolder.nameOf(file.location())))
+                .findFirst()
+                .orElse(last);
+        List<Commit> commits = since(Math.min(checkpoint, last), latest);
+        int first = commits.size() - 1;
+        while (first > 0
+                && commits.get(first).metadata() == null
+                && commits.get(first).protocol() == null) {
+            first--;
+        }
+        return commits.subList(first, commits.size());
+    }
+
     Optional<Commit> find(long version) {
         return table.reading(() -> stat(version).map(file -> Commit.read(table, file)));
     }
@@ -211,7 +229,11 @@ final class DeltaLog {
     }
 
     private Stream<ObjectInfo> listedFrom(long version) {
-        return table.logFrom(TableFolder.nameOf(FileNames.deltaFile(TableFolder.LOG, version)), FIRST_PAGE)
+        return filesFrom(version)
                 .filter(file -> TableFolder.nameOf(file.location()).matches("[0-9]{20}\\.json"));
+    }
+
+    private Stream<ObjectInfo> filesFrom(long version) {
+        return table.logFrom(TableFolder.nameOf(FileNames.deltaFile(TableFolder.LOG, version)), FIRST_PAGE);
     }
 }

@@ -78,6 +78,9 @@ final class DeltaSchema {
     }
 
     private Optional<Column> column(int id, String name, JsonNode type, String path) {
+        if (type.path("type").asText().equals("udt") && type.get("sqlType") instanceof JsonNode stored) {
+            return column(id, name, stored, path);
+        }
         if (paths.put(id, path) instanceof String other) {
             throw new IllegalArgumentException("its fields '" + other + "' and '" + path + "' cannot be told apart");
         }

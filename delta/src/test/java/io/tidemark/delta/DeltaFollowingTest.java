@@ -35,6 +35,7 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceName;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
@@ -145,6 +146,33 @@ class DeltaFollowingTest {
         assertThat(totals(counted))
                 .containsExactly(
                         start[0] + 4, start[1] + 2L * action("add", "b").length());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFollowerThatAVacuumHasOutrunResumesAtTheFirstWholeVersion(boolean logCleaned) {
+        follow();
+        assertThat(column("id")).hasSize(3);
+        worker.close();
+        commit(action("remove", "a"), action("add", "vacuumed"));
+        commit("{\"commitInfo\":{}}");
+        write("b", 3);
+        commit(action("remove", "vacuumed"), action("add", "b"));
+        checkpoint(List.of("b"), false);
+        for (int old = 0; logCleaned && old < version; old++) {
+            store.delete(List.of(PLACE + "_delta_log/%020d.json".formatted(old)));
+        }
+        for (int id = 4; id < 7; id++) {
+            write("c" + id, id);
+            commit(action("add", "c" + id));
+        }
+        worker = new Worker(node, "next worker", 2);
+        worker.start();
+
+        assertThat(column("id")).containsExactlyInAnyOrder(3, 4, 5, 6);
+        assertThat(server.table("t").snapshots().values())
+                .extracting(Snapshot::id)
+                .endsWith(0L, 3L, 4L, 5L, 6L);
     }
 
     @Test
@@ -273,6 +301,31 @@ class DeltaFollowingTest {
         assertThat(column("id")).containsExactly(0, 1);
         assertThat(column("seen")).containsOnly(Instant.parse("2020-01-02T03:04:05Z"));
         assertThat(metrics.counter(Follower.FULL_COMPARISONS).count()).isOne();
+    }
+
+    @Test
+    void aCommitThatLostARaceIsNoOlderThanTheWinner() {
+        version--;
+        commit(protocol("", ""), metadata("first"), madeAt(1_000), action("add", "a"));
+        follow();
+        commit(madeAt(3_000), action("remove", "a"));
+        commit(madeAt(2_000));
+        assertThat(column("id")).isEmpty();
+        commit(madeAt(2_500));
+        commit(madeAt(4_000));
+        var source = server.source("t");
+        assertThat(Stream.of(2_000, 2_999, 3_000, 4_000)
+                        .map(time -> source.snapshotAt(source.instantAt(time).orElseThrow())
+                                .orElseThrow()))
+                .containsExactly(0L, 0L, 3L, 4L);
+    }
+
+    @Test
+    void aUserDefinedTypeIsReadAsWhatItsFilesStore() {
+        follow();
+        commit(metadata("first", SCHEMA.replace("\"integer\"", """
+                {"type":"udt","class":"example.Id","sqlType":"integer"}""")));
+        assertThat(column("id")).containsExactly(0, 1, 2);
     }
 
     @Test
@@ -473,7 +526,15 @@ class DeltaFollowingTest {
                         with.apply(writer))));
     }
 
+    private static String madeAt(long millis) {
+        return "{\"commitInfo\":{\"timestamp\":" + millis + "}}";
+    }
+
     private static String metadata(String id) {
+        return metadata(id, SCHEMA);
+    }
+
+    private static String metadata(String id, String schema) {
         return DeltaJson.text(Map.of(
                 "metaData",
                 Map.of(
@@ -482,7 +543,7 @@ class DeltaFollowingTest {
                         "format",
                         Map.of("provider", "parquet"),
                         "schemaString",
-                        SCHEMA,
+                        schema,
                         "partitionColumns",
                         List.of("seen"),
                         "configuration",

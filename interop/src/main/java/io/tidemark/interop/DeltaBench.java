@@ -45,6 +45,9 @@ final class DeltaBench implements Callable<Integer> {
             description = "Adds S3's latency to each request of the nodes, but not to the catalog's.")
     private boolean storeDelay;
 
+    @Option(names = "--slots", description = "Of each of the two workers. With a delay they mostly wait.")
+    private int slots = 2;
+
     private final ObjectNode report = Json.object().put("ok", true);
 
     @Override
@@ -57,7 +60,7 @@ final class DeltaBench implements Callable<Integer> {
             LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                     .servers(1)
                     .workers(2)
-                    .slots(2)
+                    .slots(slots)
                     .serverHeapMib(4096)
                     .workerHeapMib(1536)
                     .allow(lake.toUri().toString())

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
 @Command(name = "flink", description = "Times one task of stock Flink in a lookup join on a covering index.")
 final class FlinkBench implements Callable<Integer> {
     private static final int ROWS_IN_A_PART = 500_000;
+    private static final int SLOTS = Runtime.getRuntime().availableProcessors();
 
     @Option(
             names = "--dir",
@@ -43,8 +44,8 @@ final class FlinkBench implements Callable<Integer> {
 
     @Option(
             names = "--capacity",
-            description = "Flink's table.exec.async-lookup.buffer-capacity, whose own default is 100.")
-    private int capacity = 10_000;
+            description = "Flink's table.exec.async-lookup.buffer-capacity, with its own default.")
+    private int capacity = 100;
 
     @Option(names = "--store-delay", description = "Adds S3's latency to each request of the nodes.")
     private boolean storeDelay;
@@ -54,9 +55,9 @@ final class FlinkBench implements Callable<Integer> {
         LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                 .servers(1)
                 .workers(1)
-                .slots(2)
+                .slots(SLOTS)
                 .serverHeapMib(4096)
-                .workerHeapMib(2048)
+                .workerHeapMib(1024 * SLOTS)
                 .nodeArguments(storeDelay ? List.of("--store-delay") : List.of())
                 .build());
         try (TidemarkClient client = InteropBench.connect(cluster)) {
@@ -81,12 +82,13 @@ final class FlinkBench implements Callable<Integer> {
                         new ColumnDefinition("depot", "string", true)),
                 List.of(),
                 null);
-        for (long start = 0; start < rows; start += ROWS_IN_A_PART) {
+        LongStream.range(0, Math.ceilDiv(rows, ROWS_IN_A_PART)).parallel().forEach(number -> {
+            long start = number * ROWS_IN_A_PART;
             List<Object[]> part = LongStream.range(start, Math.min(rows, start + ROWS_IN_A_PART))
                     .mapToObj(id -> new Object[] {"PW" + id * 48_271 % Integer.MAX_VALUE, id, "depot-" + id % 977})
                     .toList();
             var unused = table.commit("load-" + start, List.of(table.writer().prepare(part)));
-        }
+        });
         table.createIndex(IndexDefinition.of("barcode", "barcode").including("id", "depot"))
                 .awaitReady();
     }

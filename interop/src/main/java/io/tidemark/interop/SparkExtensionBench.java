@@ -14,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,14 +52,39 @@ final class SparkExtensionBench implements Callable<Integer> {
         }
     }
 
-    @Option(names = "--dir", required = true, description = "An empty folder for the table and the cluster.")
+    enum Query {
+        POSTCODE,
+        COMMON_POSTCODE,
+        COVERED_JOIN,
+        JOIN,
+        LARGE_SIDE,
+        NO_INDEX,
+        MERGE
+    }
+
+    @Option(
+            names = "--dir",
+            required = true,
+            description = "A folder for the table and the cluster. A later run on Iceberg or Delta uses them again.")
     private Path dir;
 
     @Option(names = "--format")
     private Format format = Format.ICEBERG;
 
-    @Option(names = "--day-files", description = "Of 1,048,576 rows, for each of 32 days.")
+    @Option(names = "--day-files", description = "For each of 32 days.")
     private int dayFiles = 9;
+
+    @Option(names = "--file-rows", description = "A multiple of 131,072.")
+    private int fileRows = 1 << 20;
+
+    @Option(
+            names = "--convert",
+            description =
+                    "For Delta: takes the Parquet files in DIR/lake/events, such as a run on Iceberg wrote before its merges.")
+    private boolean convert;
+
+    @Option(names = "--queries", split = ",")
+    private List<Query> queries = List.of(Query.values());
 
     @Option(names = "--keys", description = "Of each join and MERGE. A tenth of them are new.")
     private int keys = 1000;
@@ -73,7 +100,6 @@ final class SparkExtensionBench implements Callable<Integer> {
 
     private final ObjectNode report = Json.object();
     private int sides;
-    private int merges;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -85,6 +111,9 @@ final class SparkExtensionBench implements Callable<Integer> {
             return 1;
         }
         Path lake = Files.createDirectories(dir.resolve("lake")).toRealPath();
+        try (Stream<Path> earlier = Files.list(Files.createDirectories(lake.resolve("sides")))) {
+            sides = (int) earlier.count();
+        }
         report.put("format", format.name()).put("rows", rows());
         if (format == Format.HUDI) {
             timeHudi();
@@ -102,15 +131,25 @@ final class SparkExtensionBench implements Callable<Integer> {
             try (Spark stock = start("stock", cluster, "");
                     Spark extended = start("extended", cluster, Spark.jarsWithExtension(HOME, _ -> true));
                     TidemarkClient client = InteropBench.connect(cluster)) {
-                generate(stock);
-                if (format == Format.DELTA) {
-                    extended.sql("CREATE TABLE " + format.table + " USING delta LOCATION '${env:LAKE}/events'");
+                if (client.tableNames().isEmpty()) {
+                    generate(stock);
+                    var unused = format == Format.DELTA
+                            ? client.followDelta(
+                                    "events", lake.resolve("events").toUri().toString(), null)
+                            : client.follow("events", "lake", "db.events", null);
                 }
-                Table table = format == Format.DELTA
-                        ? client.followDelta(
-                                "events", lake.resolve("events").toUri().toString(), null)
-                        : client.follow("events", "lake", "db.events", null);
-                compare(table, new Contestant("stock", stock, null), new Contestant("extended", extended, cluster));
+                if (format == Format.DELTA) {
+                    List.of(stock, extended)
+                            .forEach(spark -> spark.sql("CREATE TABLE IF NOT EXISTS " + format.table
+                                    + " USING delta LOCATION '${env:LAKE}/events'"));
+                }
+                for (Query query : queries) {
+                    compare(
+                            query,
+                            client.table("events"),
+                            new Contestant("stock", stock, null),
+                            new Contestant("extended", extended, cluster));
+                }
             } finally {
                 cluster.down();
             }
@@ -120,7 +159,7 @@ final class SparkExtensionBench implements Callable<Integer> {
     }
 
     private long rows() {
-        return ((long) DAYS * dayFiles) << 20;
+        return (long) DAYS * dayFiles * fileRows;
     }
 
     /** @param jars empty for the usual ones */
@@ -143,8 +182,14 @@ final class SparkExtensionBench implements Callable<Integer> {
     }
 
     private void generate(QueryShell spark) throws IOException {
+        if (convert) {
+            spark.sql("CONVERT TO DELTA parquet.`${env:LAKE}/events` NO STATISTICS");
+            spark.sql(
+                    "ALTER TABLE delta.`${env:LAKE}/events` SET TBLPROPERTIES ('delta.enableDeletionVectors'='true')");
+            return;
+        }
         String script = Files.readString(HOME.resolve("interop/spark/events.sql"))
-                .replace("${day_files}", String.valueOf(8 * dayFiles))
+                .replace("${day_files}", String.valueOf(fileRows / 131_072 * dayFiles))
                 .replace("${seed}", "1");
         Arrays.stream(script.split(";"))
                 .filter(statement -> statement.contains("TEMPORARY VIEW"))
@@ -153,54 +198,77 @@ final class SparkExtensionBench implements Callable<Integer> {
                 .formatted(format.table, format.definition, DAYS * dayFiles, COLUMNS));
     }
 
-    private void compare(Table table, Contestant stock, Contestant extended) {
-        String from = " FROM " + format.table;
-        String join = from + " t JOIN %s s ON t.shipment_id = s.shipment_id";
-        table.createIndex(IndexDefinition.of("postcode", "postcode")).awaitReady();
-        query(
-                "postcode",
-                stock,
-                extended,
-                WARM_UPS,
-                round -> "SELECT *" + from + " WHERE postcode = '" + EventTables.postcode(150_000 + round) + "'");
-        table.createIndex(IndexDefinition.of("covering", "shipment_id").including("status", "event_time"))
-                .awaitReady();
-        query(
-                "covered_join",
-                stock,
-                extended,
-                WARM_UPS,
-                _ -> "SELECT t.shipment_id, t.status, t.event_time" + join.formatted(side(stock.spark, keys)));
-        table.index("covering").drop();
-        table.createIndex(IndexDefinition.of("id", "shipment_id").layout(Layout.HASH))
-                .awaitReady();
-        query("join", stock, extended, WARM_UPS, _ -> "SELECT t.*" + join.formatted(side(stock.spark, keys)));
-        String large = side(stock.spark, 200_000);
-        query("large_side", stock, extended, 1, _ -> "SELECT sum(t.depot_id)" + join.formatted(large));
-        query(
-                "no_index",
-                stock,
-                extended,
-                3,
-                round -> "SELECT count(*)" + from + " WHERE weight_grams = " + (round + 7));
-        query(
-                "common_postcode",
-                stock,
-                extended,
-                1,
-                _ -> "SELECT sum(depot_id)" + from + " WHERE postcode = '" + EventTables.postcode(0) + "'");
-        timeMerges(extended, List.of(stock, extended));
+    private void compare(Query query, Table table, Contestant stock, Contestant extended) {
+        keepOnly(
+                table,
+                switch (query) {
+                    case POSTCODE, COMMON_POSTCODE -> IndexDefinition.of("postcode", "postcode");
+                    case COVERED_JOIN ->
+                        IndexDefinition.of("covering", "shipment_id").including("status", "event_time");
+                    default -> IndexDefinition.of("id", "shipment_id").layout(Layout.HASH);
+                });
+        String from = " FROM " + format.table + " t";
+        String join = from + " JOIN %s s ON t.shipment_id = s.shipment_id";
+        List<Contestant> both = List.of(stock, extended);
+        switch (query) {
+            case POSTCODE ->
+                selective(
+                        query,
+                        both,
+                        round -> "SELECT *" + from + " WHERE postcode = '" + EventTables.postcode(150_000 + round)
+                                + "'");
+            case COMMON_POSTCODE ->
+                byTurns(
+                        query,
+                        both,
+                        rounds,
+                        _ -> "SELECT sum(depot_id)" + from + " WHERE postcode = '" + EventTables.postcode(0) + "'");
+            case COVERED_JOIN ->
+                selective(
+                        query,
+                        both,
+                        _ -> "SELECT t.shipment_id, t.status, t.event_time"
+                                + join.formatted(side(stock.spark, "join", keys)));
+            case JOIN -> selective(query, both, _ -> "SELECT t.*" + join.formatted(side(stock.spark, "join", keys)));
+            case LARGE_SIDE -> {
+                String large = side(stock.spark, "join", 200_000);
+                byTurns(query, both, rounds, _ -> "SELECT sum(t.depot_id)" + join.formatted(large));
+            }
+            // It is short, and a few percent must show.
+            case NO_INDEX ->
+                byTurns(
+                        query,
+                        both,
+                        3 * rounds,
+                        round -> "SELECT count(*)" + from + " WHERE weight_grams = " + (round + 7));
+            case MERGE -> timeMerges(extended, both);
+        }
     }
 
-    /** @param warmUps of the extended Spark alone, since a scan warms its code up within one query */
-    private void query(String name, Contestant stock, Contestant extended, int warmUps, IntFunction<String> text) {
-        for (int round = rounds; round < rounds + warmUps; round++) {
-            extended.spark.sql(text.apply(round));
+    private static void keepOnly(Table table, IndexDefinition wanted) {
+        List<String> present =
+                table.info().indexes().stream().map(index -> index.name()).toList();
+        if (!present.contains(wanted.name())) {
+            present.forEach(name -> table.index(name).drop());
+            table.createIndex(wanted).awaitReady();
         }
-        for (int round = -1; round < rounds; round++) {
-            String sql = text.apply(round);
+    }
+
+    /** Only the extended Spark, which is the last, needs many queries to warm its code up. */
+    private void selective(Query query, List<Contestant> both, IntFunction<String> text) {
+        for (int round = rounds; round < rounds + WARM_UPS; round++) {
+            both.getLast().spark.sql(text.apply(round));
+        }
+        byTurns(query, both, rounds, text);
+    }
+
+    /** A first round on two days of the table is not timed. */
+    private void byTurns(Query query, List<Contestant> both, int timedRounds, IntFunction<String> text) {
+        String name = query.name().toLowerCase(Locale.ROOT);
+        for (int round = -1; round < timedRounds; round++) {
             boolean timed = round >= 0;
-            long answers = (round % 2 == 0 ? List.of(stock, extended) : List.of(extended, stock))
+            String sql = text.apply(round) + (timed ? "" : " AND t.event_time < TIMESTAMP '2027-01-03'");
+            long answers = (round % 2 == 0 ? both : both.reversed())
                     .stream()
                             .map(contestant -> timed ? contestant.time(name, sql) : contestant.spark.sql(sql))
                             .map(result -> result.rows().stream()
@@ -217,35 +285,36 @@ final class SparkExtensionBench implements Callable<Integer> {
 
     /** The first contestant checks the table afterwards, by a scan. */
     private void timeMerges(Contestant indexed, List<Contestant> contestants) {
-        int firstSide = sides + 1;
         for (int warmUp = 0; warmUp < 3; warmUp++) {
             indexed.spark.sql(merge(indexed.spark));
         }
         for (int round = 0; round < rounds; round++) {
-            contestants.forEach(contestant -> contestant.time("merge", merge(contestant.spark)));
+            for (Contestant contestant : contestants) {
+                contestant.time("merge", merge(contestant.spark));
+            }
+            // Stock Spark shuffles the whole table, and deletes those files only after a collection.
+            contestants.getFirst().spark.sql("SELECT reflect('java.lang.System', 'gc')");
         }
         QueryShell spark = contestants.getFirst().spark;
         String digest = "SELECT %s, count_if(status = 'merged'), bit_xor(IF(status = 'merged', xxhash64(" + COLUMNS
                 + "), 0)) FROM ";
-        var expected = spark.sql(digest.formatted(rows() + " + count_if(event_seq < 0)")
-                        + "parquet.`${env:LAKE}/sides` WHERE side >= " + firstSide)
+        var expected = spark.sql(
+                        digest.formatted(rows() + " + count_if(event_seq < 0)") + "parquet.`${env:LAKE}/sides/merge-*`")
                 .rows();
         var found = spark.sql(digest.formatted("count(*)") + format.table).rows();
         if (!found.equals(expected)) {
-            throw new IllegalStateException(
-                    "After " + merges + " merges the table has " + found + " and not " + expected);
+            throw new IllegalStateException("After the merges the table has " + found + " and not " + expected);
         }
     }
 
     private String merge(QueryShell spark) {
-        merges++;
-        return "MERGE INTO " + format.table + " t USING (SELECT * FROM " + side(spark, keys)
+        return "MERGE INTO " + format.table + " t USING (SELECT * FROM " + side(spark, "merge", keys)
                 + ") s ON t.shipment_id = s.shipment_id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
     }
 
     /** Writes a Parquet file of rows whose keys lie all over the table, and are in no other side. */
-    private String side(QueryShell spark, int count) {
-        String folder = "${env:LAKE}/sides/side=" + ++sides;
+    private String side(QueryShell spark, String use, int count) {
+        String folder = "${env:LAKE}/sides/" + use + "-" + ++sides;
         long first = sides * 200_000L;
         spark.sql("""
                 INSERT OVERWRITE DIRECTORY '%s' USING parquet

@@ -763,6 +763,23 @@ class FollowTest {
     }
 
     @Test
+    void repairTakesNoFileForLostThatTheSourceHasCleanedUp() throws Exception {
+        create(2);
+        List<DataFile> old = List.of(append(0, 10, "north"), append(10, 20, "north"));
+        follow();
+        long then = current();
+        append(20, 30, "south");
+        old.forEach(file -> source.newDelete().deleteFile(file).commit());
+        check();
+        source.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        cluster.client.table(name).upkeep().repair();
+
+        assertFails(ErrorCode.EXPIRED, "", () -> lookUp("id", 1, Read.latest().atSnapshot(then)));
+        assertThat(lookUp("id", 21, Read.latest())).hasSize(1);
+    }
+
+    @Test
     void repairTakesARestoredFileInAgainWithItsDeletes() throws Exception {
         create(2);
         DataFile large = files.data(IntStream.range(0, 20_000)

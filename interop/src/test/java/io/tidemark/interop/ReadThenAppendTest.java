@@ -28,6 +28,8 @@ import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of Iceberg Java appends after it has scanned the table, while another writer commits. */
 @Tag("slow")
@@ -92,27 +94,41 @@ class ReadThenAppendTest extends WithJavaCatalog {
         Table table = create("turns", KEYED);
         insert(table.newAppend(), table, 0);
         scan(table);
-        long earlier = table.currentSnapshot().snapshotId();
         insert(table.newAppend(), table, 0);
         insert(table.newAppend(), table, 0);
-        scan(table.newScan().useSnapshot(earlier));
+        scan(table);
         insert(table.newAppend(), table, 0);
         assertThat(cluster.scan("turns")).containsExactly(List.of("0", "own"));
     }
 
     @Test
-    void aSnapshotThatWasChosenBeforeALaterLoadCountsUntilItIsAskedForAgain() throws IOException {
-        Table table = create("pinned", KEYED);
-        TableScan keys =
-                table.newScan().select("id").useSnapshot(table.currentSnapshot().snapshotId());
-        otherWrites("pinned", 1);
+    void rowsFromBeforeTheSessionAreRestoredAtOnce() throws IOException {
+        long earlier = create("restored", KEYED).currentSnapshot().snapshotId();
+        otherWrites("restored", 0);
+        try (RESTCatalog later = StockClients.connect(cluster.url(0), Map.of())) {
+            Table table = later.loadTable(name("restored"));
+            scan(table.newScan().useSnapshot(earlier));
+            insert(table.newAppend(), table, 0);
+        }
+        assertThat(cluster.scan("restored")).containsExactly(List.of("0", "own"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "id_v"})
+    void aSnapshotThatWasChosenBeforeALaterLoadCountsUntilItIsAskedForAgain(String columns) throws IOException {
+        String name = "pinned_" + columns;
+        Table table = create(name, KEYED);
+        TableScan keys = table.newScan()
+                .select(columns.split("_"))
+                .useSnapshot(table.currentSnapshot().snapshotId());
+        otherWrites(name, 1);
         table.refresh();
         scan(keys);
         assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
                 .hasMessageContaining("has written one of its keys");
         scan(keys);
         insert(table.newAppend(), table, 1);
-        assertThat(cluster.scan("pinned")).contains(List.of("1", "own"));
+        assertThat(cluster.scan(name)).contains(List.of("1", "own"));
     }
 
     @Test

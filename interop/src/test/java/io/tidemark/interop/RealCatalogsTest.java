@@ -134,6 +134,39 @@ class RealCatalogsTest {
     }
 
     @Test
+    void glueTellsAnAbsentTableFromOneThatCannotBeFollowed() {
+        create("deep", folder.resolve("lake/deep").toString(), ownS3);
+        assertThatThrownBy(() -> cluster.client.follow("t", "glue", "db.other.deep", null))
+                .hasMessageContaining("database.table")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+        assertThatThrownBy(() -> cluster.client.follow("t", "glue", "db.csv", null))
+                .hasMessageContaining("not an Iceberg table")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID);
+    }
+
+    @Test
+    void anAbsentTableInGlueMayBeNamedLikeATableOfMetadata() {
+        assertThatThrownBy(() -> cluster.client.follow("t", "glue", "db.history", null))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void eachFileIsReadWithTheCredentialsOfItsLongestPrefix() {
+        otherS3.createBucket("divided");
+        create("divided", "s3://divided/t", otherS3);
+        Map<String, String> revoked = new HashMap<>(access(otherS3));
+        revoked.put("s3.access-key-id", "revoked");
+        catalog.vend(Map.of(
+                "storage-credentials",
+                List.of(
+                        Map.of("prefix", "s3://divided/t/data", "config", access(otherS3)),
+                        Map.of("prefix", "s3://divided/t", "config", revoked),
+                        Map.of("prefix", "s3://divided/t/metadata/", "config", access(otherS3)))));
+        cluster.client.follow("t", "trusted", "db.divided", null);
+        appendAndFind();
+    }
+
+    @Test
     void aNewBucketThatATrustedCatalogNamesNeedsNoRestartAndIsNotOpenToImports() {
         ownS3.createBucket("new--table-s3");
         create("tables", "s3://new--table-s3", ownS3);
@@ -253,16 +286,14 @@ class RealCatalogsTest {
     private static void answerAsGlue(HttpExchange exchange) throws IOException {
         try (exchange) {
             ObjectMapper json = new ObjectMapper();
-            boolean absent = json.readTree(exchange.getRequestBody())
-                    .path("Name")
-                    .asText()
-                    .equals("absent");
+            String name = json.readTree(exchange.getRequestBody()).path("Name").asText();
+            boolean absent = List.of("absent", "history").contains(name);
             exchange.sendResponseHeaders(absent ? 400 : 200, 0);
             json.writeValue(
                     exchange.getResponseBody(),
                     absent
                             ? Map.of("__type", "EntityNotFoundException")
-                            : Map.of("Table", Map.of("Parameters", parameters())));
+                            : Map.of("Table", Map.of("Parameters", name.equals("csv") ? Map.of() : parameters())));
         }
     }
 

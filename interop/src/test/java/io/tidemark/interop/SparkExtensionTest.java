@@ -18,6 +18,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -245,22 +250,34 @@ class SparkExtensionTest {
         }
     }
 
-    @Test
-    void severalTasksWriteTheDeleteFilesOfScatteredRowsAndNoMoreFiles() {
+    @ParameterizedTest
+    @CsvSource({"scattered, 2, ''", "one_day, 2, PARTITIONED BY (day)", "one_day_v3, 3, PARTITIONED BY (day)"})
+    void severalTasksWriteTheDeleteFilesOfScatteredRowsAndNoMoreFiles(String name, int version, String partitions) {
+        String table = "lake.db." + name;
         both("SET spark.sql.adaptive.enabled=true");
-        both("CREATE TABLE lake.db.scattered USING iceberg TBLPROPERTIES (" + ON_READ
-                + ") AS SELECT id, 0 v FROM range(0, 2000, 1, 20)");
+        both(
+                "CREATE TABLE %s USING iceberg %s TBLPROPERTIES ('format-version'='%d', %s) AS SELECT id, 0 v, 7 day FROM range(0, 2000, 1, 20)"
+                        .formatted(
+                                table,
+                                partitions,
+                                version,
+                                ON_READ
+                                        + ", 'write.distribution-mode'='none', 'write.merge.distribution-mode'='hash'"));
         cluster.client
-                .follow("scattered", "lake", "db.scattered", null)
+                .follow(name, "lake", "db." + name, null)
                 .createIndex(IndexDefinition.of("id", "id"))
                 .awaitReady();
-        awaitHelp(extended, "lake.db.scattered");
-        String merge =
-                "MERGE INTO lake.db.scattered t USING (SELECT id * 70 id, 1 v FROM range(40)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
-        assertThat(extended.sql("EXPLAIN " + merge).rows().toString()).contains("REPARTITION_BY_NUM");
-        both(merge);
-        both("SELECT * FROM lake.db.scattered");
-        both("SELECT content, record_count FROM lake.db.scattered.files");
+        for (int step : List.of(70, 71)) {
+            awaitHelp(extended, table);
+            String merge =
+                    "MERGE INTO %s t USING (SELECT id * %d id, 1 v, 7 day FROM range(40)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+                            .formatted(table, step);
+            assertThat(extended.sql("EXPLAIN " + merge).rows().toString())
+                    .containsPattern("_file#.*REPARTITION_BY_NUM");
+            both(merge);
+        }
+        both("SELECT * FROM " + table);
+        both("SELECT content, record_count FROM " + table + ".files");
     }
 
     @Test
@@ -277,6 +294,21 @@ class SparkExtensionTest {
     }
 
     @Test
+    void aLimitScansForAFrequentValue() {
+        both("CREATE TABLE lake.db.frequent USING iceberg AS SELECT id % 3000 id FROM range(3000000)");
+        cluster.client
+                .follow("frequent", "lake", "db.frequent", null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
+        awaitHelp(extended, "lake.db.frequent");
+        String query = "SELECT id > 0 FROM lake.db.frequent WHERE id IN ";
+        assertThat(explain(extended, query + "(5, 6)")).contains("index id: 2000 rows");
+        assertThat(explain(extended, query + "(5, 6) LIMIT 3")).contains("no index: Too many");
+        assertThat(explain(extended, query + "(5) LIMIT 3")).contains("index id: 1000 rows");
+        assertThat(both(query + "(5, 6) LIMIT 3")).hasSize(3);
+    }
+
+    @Test
     void aSeedDrawsTheSameRows() {
         both(
                 "CREATE TABLE lake.db.drawn USING iceberg TBLPROPERTIES ('read.split.open-file-cost'='999999999') AS SELECT id FROM range(0, 4000, 1, 2)");
@@ -288,12 +320,52 @@ class SparkExtensionTest {
         String few = "(SELECT id FROM lake.db.drawn WHERE id BETWEEN 1980 AND 2020)";
         for (String query : List.of(
                 "SELECT id FROM " + few + " TABLESAMPLE (50 PERCENT) REPEATABLE (3)",
-                "SELECT id, rand(4) FROM " + few)) {
+                "SELECT id, rand(4) FROM " + few,
+                "SELECT id, randstr(5, 4) FROM " + few,
+                "SELECT id, uuid(4) FROM " + few,
+                "SELECT id, shuffle(sequence(1, 9), 4) FROM " + few,
+                "SELECT id, monotonically_increasing_id() FROM " + few,
+                "WITH c AS (SELECT id, rand() < 2 r FROM " + few
+                        + ") SELECT id, rand(4), r FROM c UNION ALL SELECT 1, 1, max(r) FROM c")) {
             // The other Spark's table may list its files in another order.
             extended.sql("SET spark.tidemark.enabled=false");
             List<List<String>> scanned = extended.sql(query).rows();
             extended.sql("RESET spark.tidemark.enabled");
             assertThat(extended.sql(query).rows()).as(query).containsExactlyInAnyOrderElementsOf(scanned);
+            assertThat(explain(extended, query)).contains("drawn: no index: the result depends");
+        }
+        assertThat(explain(extended, "SELECT rand(), randstr(5) FROM " + few)).contains("index id");
+    }
+
+    @Test
+    void settingsThatChangeHowSparkReadsDeltasFilesAreHonoured() throws IOException {
+        Path place = Files.createDirectories(folder.resolve("lake/converted"));
+        for (String name : List.of("code", "Code")) {
+            MessageType type = MessageTypeParser.parseMessageType(
+                    "message m { optional int64 id; optional int64 " + name + "; optional int32 day (DATE); }");
+            try (var writer = ExampleParquetWriter.builder(
+                            new LocalOutputFile(place.resolve(name.hashCode() + ".parquet")))
+                    .withType(type)
+                    .build()) {
+                writer.write(
+                        new SimpleGroup(type).append("id", 5L).append(name, 1L).append("day", -700_000));
+            }
+        }
+        extended.sql("CONVERT TO DELTA parquet.`" + place + "` NO STATISTICS");
+        cluster.client
+                .followDelta("converted", place.toUri().toString(), null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
+        awaitHelp(extended, "delta.`" + place + "`");
+        String query = "SELECT * EXCEPT (day), string(day) FROM delta.`" + place + "` WHERE id = 5";
+        List<String> usual = sorted(both(query));
+        for (String setting : List.of("parquet.datetimeRebaseModeInRead=LEGACY", "caseSensitive=true")) {
+            both("SET spark.sql." + setting);
+            try {
+                assertThat(sorted(both(query))).as(setting).isNotEqualTo(usual);
+            } finally {
+                both("RESET spark.sql." + setting.replaceAll("=.*", ""));
+            }
         }
     }
 

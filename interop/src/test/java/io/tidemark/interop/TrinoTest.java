@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stock Trino, as a coordinator and a worker. The catalogs {@code stock} and {@code indexed} have the same tables. */
 @Tag("slow")
@@ -195,12 +196,16 @@ class TrinoTest {
                 .isTrue();
     }
 
-    @Test
-    void aFileWithNoFieldIdsGivesWhatTrinoReadsInIt() throws IOException {
-        trino.sql("CREATE TABLE indexed.db.migrated (id bigint, code bigint, seen timestamp(6))");
-        Path file = folder.resolve("lake/of-hive.parquet");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherWritersFileGivesWhatTrinoReadsInIt(boolean hasIds) throws IOException {
+        String name = "migrated_" + hasIds;
+        trino.sql("CREATE TABLE indexed.db." + name + " (id bigint, code bigint, seen timestamp(6)"
+                + (hasIds ? " with time zone)" : ")"));
+        Path file = folder.resolve("lake/" + name + ".parquet");
         MessageType type = MessageTypeParser.parseMessageType(
-                "message m { optional int64 id; optional int64 Code; optional int96 seen; }");
+                "message m { optional int64 id=1; optional int64 Code=2; optional int96 seen=3; }"
+                        .replaceAll("=.", hasIds ? " $0" : ""));
         try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
                 .withType(type)
                 .build()) {
@@ -208,15 +213,17 @@ class TrinoTest {
                 writer.write(new SimpleGroup(type)
                         .append("id", id)
                         .append("Code", id)
-                        .append("seen", new NanoTime(2_440_588, id * 1_000_000_000 + 1700)));
+                        .append("seen", new NanoTime(2_440_588, id * 1_000_000_000 + id % 2 * 1700)));
             }
         }
-        org.apache.iceberg.Table source = source("migrated");
-        source.updateProperties()
-                .set(
-                        TableProperties.DEFAULT_NAME_MAPPING,
-                        NameMappingParser.toJson(MappingUtil.create(source.schema())))
-                .commit();
+        org.apache.iceberg.Table source = source(name);
+        if (!hasIds) {
+            source.updateProperties()
+                    .set(
+                            TableProperties.DEFAULT_NAME_MAPPING,
+                            NameMappingParser.toJson(MappingUtil.create(source.schema())))
+                    .commit();
+        }
         source.newAppend()
                 .appendFile(DataFiles.builder(source.spec())
                         .withPath("file://" + file)
@@ -224,21 +231,26 @@ class TrinoTest {
                         .withRecordCount(2000)
                         .build())
                 .commit();
-        Table followed = cluster.client.follow("our_migrated", "lake", "db.migrated", null);
+        Table followed = cluster.client.follow("our_" + name, "lake", "db." + name, null);
         Stream.of("code", "seen", "id")
                 .forEach(column ->
                         followed.createIndex(IndexDefinition.of(column, column)).awaitReady());
         await().atMost(Duration.ofMinutes(1))
-                .until(() -> readsLessForTheSameRows("SELECT id FROM $T WHERE id = 5", "migrated"));
+                .until(() -> readsLessForTheSameRows("SELECT id FROM $T WHERE id = 5", name));
+        assertThat(readsLessForTheSameRows("SELECT seen FROM $T WHERE id = 6", name))
+                .isTrue();
+        assertThat(readsLessForTheSameRows("SELECT id FROM $T WHERE seen = TIMESTAMP '1970-01-01 00:00:06'", name))
+                .isTrue();
         for (String query : List.of(
                 "SELECT code FROM $T WHERE id = 5",
                 "SELECT seen FROM $T WHERE id = 5",
                 "SELECT id FROM $T WHERE code = 5",
+                "SELECT id FROM $T WHERE seen > TIMESTAMP '1970-01-01 00:33:19.000001'",
                 "SELECT id FROM $T WHERE seen = TIMESTAMP '1970-01-01 00:00:05.000002'")) {
-            assertThat(rows(query, "indexed.db.migrated"))
+            assertThat(rows(query, "indexed.db." + name))
                     .as(query)
                     .hasSize(1)
-                    .isEqualTo(rows(query, "stock.db.migrated"));
+                    .isEqualTo(rows(query, "stock.db." + name));
         }
     }
 

@@ -129,6 +129,29 @@ class SmallHeapTest {
     }
 
     @Test
+    void scansOfRowsThatWereAllWrittenAgainAreAnsweredOrTurnedAway() {
+        Api table = server.createTable("again", "'key': ['text']", "text string");
+        byte[] file = parquet(TEXT, IntStream.range(0, 50_000).mapToObj(i -> "key-" + i));
+        for (int i = 0; i < 20; i++) {
+            table.commit("r" + i, table.upload("rows", Api.PARQUET, file)).ok();
+        }
+
+        try (SystemScheduler threads = new SystemScheduler()) {
+            List<Api.Reply> replies =
+                    threads.map(Collections.nCopies(6, "/rows"), 6, table.with("Accept", "text/csv")::get);
+
+            assertThat(replies)
+                    .extracting(Api.Reply::status)
+                    .isSubsetOf(200, 503)
+                    .contains(200);
+            assertThat(replies)
+                    .filteredOn(reply -> reply.status() == 200)
+                    .allMatch(reply -> reply.text().lines().count() == 1 + 50_000);
+        }
+        table.delete("").ok();
+    }
+
+    @Test
     void largeValuesInSmallFilesAreBounded() {
         Api table = server.createTable("values", "", "text string");
         byte[] file = parquet(TEXT, Collections.nCopies(400, "x".repeat(MIB / 2)).stream());

@@ -3,6 +3,8 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
@@ -23,5 +25,13 @@ class SeedsTest {
                     .allSatisfy((path, count) ->
                             assertThat(count).as("seeds that reached %s", path).isPositive());
         }
+    }
+
+    /** See journal/bugs/what-many-seeds-found.md. */
+    @ParameterizedTest
+    @ValueSource(longs = {6692, 7917})
+    void aSeedThatOnceFailedPasses(long seed) {
+        assertThat(Campaign.run(seed, 1, 1, 1, null).failures().stream().map(SeedResult::complaint))
+                .isEmpty();
     }
 }

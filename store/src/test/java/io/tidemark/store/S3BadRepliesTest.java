@@ -9,7 +9,9 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.StoreFault;
+import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Errors;
+import io.tidemark.store.s3.S3Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -364,6 +366,41 @@ class S3BadRepliesTest {
                 "1 of 1001 objects, such as s3://bucket/k0: Oops",
                 () -> store.delete(twoRequests));
         assertThat(requests).hasSize(2 + 4);
+    }
+
+    @Test
+    void aCopyLeavesTheTagsBehindByWhichABucketExpiresObjects() {
+        play(xml(200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>"));
+        assertThat(store.copyWithin(new ObjectInfo("key", 4, "tag"), "copy")).isTrue();
+        assertThat(lastRequest.getFirst("x-amz-tagging-directive")).isEqualTo("REPLACE");
+    }
+
+    @Test
+    void aCopyCountsOnlyWithItsResult() {
+        play(EMPTY, xml(200, "<CopyObjectResult><ETag>e</ETag></CopyObjectResult>"));
+        assertThat(store.copyWithin(new ObjectInfo("key", 4, "tag"), "copy")).isTrue();
+        assertThat(requests).hasSize(2);
+    }
+
+    @Test
+    void anExpiredTokenIsNamedThoughAHeadHasNoBody() {
+        headStatus = 400;
+        play(xml(400, "<Error><Code>ExpiredToken</Code><Message>The token has expired</Message></Error>"));
+        assertFails(ErrorCode.UNAVAILABLE, "has expired", () -> store.stat("s3://lake/file"));
+    }
+
+    @Test
+    void aFailedRenewalOfCredentialsIsUnavailable() {
+        S3Address address = S3Address.parse(
+                "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort());
+        try (ObjectStore renewing = new S3Store(
+                address,
+                client -> client.credentialsProvider(() -> {
+                    throw new IllegalStateException("The process has exited");
+                }))) {
+            assertFails(ErrorCode.UNAVAILABLE, "has exited", () -> renewing.get("key"));
+            assertFails(ErrorCode.UNAVAILABLE, "has exited", () -> renewing.putIfAbsent("key", new byte[1]));
+        }
     }
 
     @Test

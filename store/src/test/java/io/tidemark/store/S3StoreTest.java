@@ -59,6 +59,19 @@ class S3StoreTest extends StoreContract {
     }
 
     @Test
+    void listsALakesNamesThatXmlCannotHold() {
+        List<String> names = List.of("in +%/a\u0001", "in +%/b c+d%2Fé");
+        names.forEach(name -> store.put(name, bytes(1)));
+        List<String> uris = names.stream().map(store::uriOf).toList();
+        String folder = store.uriOf("in +%/");
+
+        assertThat(store.list(folder, 9)).map(ObjectInfo::location).isEqualTo(uris);
+        assertThat(store.listAfter(folder, uris.get(0), 9))
+                .map(ObjectInfo::location)
+                .containsExactly(uris.get(1));
+    }
+
+    @Test
     void givesAnObjectsEndWithItsVersion() {
         store.put("three", new byte[] {1, 2, 3});
         store.put("none", new byte[0]);

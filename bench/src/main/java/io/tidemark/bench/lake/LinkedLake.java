@@ -39,8 +39,12 @@ public record LinkedLake(Path folder, int files) {
     private static final int FILES_PER_FOLDER = 5000;
     private static final int FILES_PER_SNAPSHOT = 100_000;
 
+    /** Keeps the folders that an earlier run has filled. */
     public void write(Scheduler scheduler) {
         scheduler.map(startsOf(FILES_PER_FOLDER), 4, first -> {
+            if (Files.exists(pathOf(Math.min(files, first + FILES_PER_FOLDER) - 1))) {
+                return first;
+            }
             try {
                 Files.createDirectories(pathOf(first).getParent());
                 for (int file = first; file < Math.min(files, first + FILES_PER_FOLDER); file++) {

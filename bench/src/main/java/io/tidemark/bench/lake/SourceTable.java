@@ -17,6 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -58,6 +62,14 @@ public final class SourceTable implements Destination, AutoCloseable {
     private static final MessageType POSITION_DELETES = MessageTypeParser.parseMessageType(
             "message table { required binary file_path (STRING) = 2147483546; required int64 pos = 2147483545; }");
 
+    private static final ExecutorService CALLING_THREAD =
+            new ThreadPoolExecutor(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>()) {
+                @Override
+                public void execute(Runnable work) {
+                    work.run();
+                }
+            };
+
     private record SmallFile(int batch, DataFile data, Optional<DeleteFile> positions) {}
 
     private final Lake lake;
@@ -74,6 +86,7 @@ public final class SourceTable implements Destination, AutoCloseable {
     private final Map<Long, Snapshot> snapshotsByInstant = new HashMap<>();
     private final Map<Long, Long> instantsBySnapshot = new HashMap<>();
     private int compactions;
+    private boolean onOneThread;
 
     public SourceTable(Lake lake, Workload workload, String catalogName, String catalogUri) {
         this.lake = lake;
@@ -185,6 +198,14 @@ public final class SourceTable implements Destination, AutoCloseable {
                 .commit();
     }
 
+    /**
+     * The library sleeps 10 ms whenever it waits for its pool, or 100 ms in a commit. Writers that take turns would then queue for
+     * seconds behind each slow one, with no cluster at all.
+     */
+    public synchronized void commitOnOneThread() {
+        onOneThread = true;
+    }
+
     public synchronized int compactions() {
         return compactions;
     }
@@ -230,6 +251,10 @@ public final class SourceTable implements Destination, AutoCloseable {
     }
 
     private synchronized long commit(SnapshotUpdate<?> update) {
+        if (onOneThread) {
+            update.scanManifestsWith(CALLING_THREAD);
+            update.writeManifestsWith(CALLING_THREAD, 1);
+        }
         update.commit();
         Snapshot snapshot = table.currentSnapshot();
         snapshotsByInstant.put(snapshot.sequenceNumber(), snapshot);

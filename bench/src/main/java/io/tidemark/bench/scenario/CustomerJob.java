@@ -263,6 +263,7 @@ public final class CustomerJob implements AutoCloseable {
 
     private Supplier<Trial.Opening> prepareToFollow() {
         SourceTable followed = new SourceTable(lake, workload, ImitatedS3.CATALOG, s3.catalogUri());
+        followed.commitOnOneThread();
         source = followed;
         Judge judge = Trial.judgeFor(rig);
         Ledger ledger = new Ledger(SourceTable.FIRST_INSTANT);

@@ -95,8 +95,8 @@ public record LookupLoad(
             trial.rig()
                     .console()
                     .say(
-                            "%,d %s lookups: p50 %.1f ms, p99 %.1f ms",
-                            latency.count(), kind.indexName(), latency.p50(), latency.p99());
+                            "%,d %s lookups: p50 %.1f ms, p99 %.1f ms, slowest %.0f ms",
+                            latency.count(), kind.indexName(), latency.p50(), latency.p99(), latency.max());
             results.add(new Result(
                     kind, latency, done.firstRows().within(window), done.totals(), bySecond(done.latencies(), window)));
         });

@@ -2,25 +2,30 @@ package io.tidemark.bench.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.bench.lake.LinkedLake;
+import io.tidemark.bench.measure.Latency;
+import io.tidemark.bench.measure.Samples;
 import io.tidemark.bench.measure.Window;
 import io.tidemark.bench.rig.Faults;
 import io.tidemark.bench.rig.ImitatedS3;
 import io.tidemark.bench.rig.Rig;
+import io.tidemark.bench.traffic.OpenLoop;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
 import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
+import io.tidemark.client.TableWriter;
 import io.tidemark.client.Verification;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Locations;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** What the number of a table's files costs. Every lookup, plan and count is checked. */
@@ -28,6 +33,8 @@ public final class ManyFiles {
     private static final String NAME = "linked";
     private static final int FILES_PER_IMPORT = 250_000;
     private static final int REPEATS = 9;
+    private static final Duration BETWEEN_COMMITS = Duration.ofMillis(50);
+    private static final Duration WRITING_ALONE = Duration.ofSeconds(5);
 
     /**
      * @param emptyHeapBytes the largest server's after a full collection, as {@code heapBytes} is
@@ -35,6 +42,7 @@ public final class ManyFiles {
      * @param cleanMs includes a checkpoint
      * @param takeoverSeconds from the sequencer's kill until another has answered
      * @param restartSeconds from the start of all servers' processes until one has answered
+     * @param commitMs of a small writer, alone and then beside an import. A followed table has none.
      */
     public record Figures(
             int files,
@@ -50,6 +58,7 @@ public final class ManyFiles {
             double restartSeconds,
             double verifySeconds,
             double repairSeconds,
+            List<Latency> commitMs,
             int checked,
             List<String> wrong) {}
 
@@ -57,7 +66,7 @@ public final class ManyFiles {
     private final Faults faults;
     private final LinkedLake lake;
     private final Table table;
-    private final List<String> wrong = new ArrayList<>();
+    private final List<String> wrong = new CopyOnWriteArrayList<>();
     private int checked;
 
     public ManyFiles(Rig rig, int files) {
@@ -117,6 +126,7 @@ public final class ManyFiles {
             expect("exact rows", found.exact() ? found.rows() : -1, (long) lake.files());
         });
         double repair = timed("Repaired", () -> rig.client().post("/v1/tables/" + NAME + "/repair", Map.of()));
+        List<Latency> commits = own ? commitsBesideAnImport() : List.of();
         return new Figures(
                 lake.files(),
                 takeIn,
@@ -131,6 +141,7 @@ public final class ManyFiles {
                 restart,
                 verify,
                 repair,
+                commits,
                 checked,
                 wrong);
     }
@@ -138,13 +149,47 @@ public final class ManyFiles {
     private void importInParts() {
         rig.client().post("/v1/tables", Map.of("name", NAME, "columns", LinkedLake.COLUMNS));
         for (int first : lake.startsOf(FILES_PER_IMPORT)) {
-            table.importFiles(
-                            "from " + first,
-                            lake.numbers(first, FILES_PER_IMPORT)
-                                    .mapToObj(lake::uriOf)
-                                    .toList())
-                    .instantOrThrow();
+            importPart(table, first);
         }
+    }
+
+    private void importPart(Table into, int first) {
+        into.importFiles(
+                        "from " + first,
+                        lake.numbers(first, FILES_PER_IMPORT)
+                                .mapToObj(lake::uriOf)
+                                .toList())
+                .instantOrThrow();
+    }
+
+    /** In a second table, with negative ids. */
+    private List<Latency> commitsBesideAnImport() {
+        Table written = rig.client().table("written");
+        rig.client().post("/v1/tables", Map.of("name", written.name(), "columns", LinkedLake.COLUMNS));
+        written.createIndex(IndexDefinition.of("id", "id")).awaitReady();
+        TableWriter writer = written.writer();
+        Samples commits = new Samples();
+        AtomicLong rows = new AtomicLong();
+        OpenLoop writing = new OpenLoop(
+                rig.scheduler(),
+                BETWEEN_COMMITS::multipliedBy,
+                (number, _) -> {
+                    String part = writer.prepare(List.<Object[]>of(new Object[] {-rows.incrementAndGet()}));
+                    long start = System.nanoTime();
+                    written.commit("row " + number, List.of(part)).instantOrThrow();
+                    commits.add(start);
+                },
+                failure -> wrong.add(failure.toString()));
+        rig.scheduler().sleep(WRITING_ALONE);
+        Window alone = windowOf(() -> rig.scheduler().sleep(WRITING_ALONE));
+        rig.console().say("Importing beside a writer");
+        Window beside = windowOf(() -> importPart(written, 0));
+        writing.stop();
+        expect(
+                "the writer's rows",
+                written.index("id").count(Match.range(null, 0L), Read.latest()).count(),
+                rows.get());
+        return List.of(commits.within(alone), commits.within(beside));
     }
 
     private void takeIn(Runnable request, String progressRoute, boolean crash) {
@@ -226,6 +271,7 @@ public final class ManyFiles {
         checked++;
         if (!found.equals(right)) {
             wrong.add("Expected " + right + " as " + what + ", and got " + found);
+            rig.console().say("%s", wrong.getLast());
         }
     }
 
@@ -245,8 +291,12 @@ public final class ManyFiles {
     }
 
     private static double secondsOf(Runnable step) {
+        return windowOf(step).seconds();
+    }
+
+    private static Window windowOf(Runnable step) {
         long start = System.nanoTime();
         step.run();
-        return Window.since(start).seconds();
+        return Window.since(start);
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxRows how many matches are still of use, or null for as many as cost less to fetch than a scan
  * @param catchUp how long to wait for a snapshot that is not indexed yet
  * @param nameMapping see {@link #withNameMapping}
- * @param mapsLoosely in files with no field ids, the engine ignores the case of names and rounds nanoseconds
+ * @param mapsLoosely the engine rounds nanoseconds, and ignores the case of names in files with no field ids
  */
 public record PlanRequest(
         Source source,
@@ -46,8 +46,7 @@ public record PlanRequest(
     }
 
     public PlanRequest withLooseNameMapping(String property) {
-        return new PlanRequest(
-                source, snapshotId, manifestList, filter, maxRows, catchUp, property, !property.isEmpty());
+        return new PlanRequest(source, snapshotId, manifestList, filter, maxRows, catchUp, property, true);
     }
 
     Map<String, @Nullable Object> json(Map<String, Object> wanted) {

@@ -25,11 +25,15 @@ import org.apache.spark.sql.delta.files.TahoeFileIndex;
 import org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DateType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampNTZType;
 import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,10 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
     public Source source() {
         if (leaf.isStreaming() || !(relation.location() instanceof PreparedDeltaFileIndex || isOfTransaction())) {
             throw new NoIndex("this scan does not read the rows of one version");
+        }
+        if (leaf.conf().caseSensitiveAnalysis() && index().metadata().columnMappingMode() instanceof NoMapping$) {
+            throw new NoIndex(
+                    "with spark.sql.caseSensitive, Spark may not find a column that Tidemark finds in a file");
         }
         return Source.delta(index().metadata().id(), index().path().toString());
     }
@@ -108,7 +116,20 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
             children.add(columnOf(path, "key", ((MapType) whole).keyType(), map.keyType()));
             children.add(columnOf(path, "value", ((MapType) whole).valueType(), map.valueType()));
         }
-        return Column.of(Field.delta(path.toArray(String[]::new)), seen, children);
+        Field field = Field.delta(path.toArray(String[]::new));
+        boolean isTime = seen instanceof DateType || seen instanceof TimestampType || seen instanceof TimestampNTZType;
+        return isTime && shiftsTimes()
+                ? new Column(field, Column.UNSUPPORTED, seen, children)
+                : Column.of(field, seen, children);
+    }
+
+    /** Delta uses Spark's own reader of Parquet, which can be set to shift the times in other writers' files. */
+    private boolean shiftsTimes() {
+        SQLConf settings = relation.sparkSession().sessionState().conf();
+        ParquetOptions options = new ParquetOptions(relation.options(), settings);
+        return settings.isParquetINT96TimestampConversion()
+                || Stream.of(options.datetimeRebaseModeInRead(), options.int96RebaseModeInRead())
+                        .anyMatch(mode -> mode.toString().equalsIgnoreCase("LEGACY"));
     }
 
     @Override

@@ -12,15 +12,20 @@ import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Explode;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.Rand;
+import org.apache.spark.sql.catalyst.expressions.RandStr;
 import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
+import org.apache.spark.sql.catalyst.expressions.SparkPartitionID;
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
+import org.apache.spark.sql.catalyst.expressions.Uuid;
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
@@ -28,13 +33,16 @@ import org.apache.spark.sql.catalyst.plans.LeftAnti$;
 import org.apache.spark.sql.catalyst.plans.LeftOuter$;
 import org.apache.spark.sql.catalyst.plans.LeftSemi$;
 import org.apache.spark.sql.catalyst.plans.RightOuter$;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.types.ArrayType;
 import scala.collection.immutable.Seq;
 
@@ -47,8 +55,16 @@ final class Narrowing {
     private Narrowing() {}
 
     static LogicalPlan everywhere(LogicalPlan plan) {
-        if (seesHowItIsRead(plan) || drawsBySeed(plan)) {
+        if (seesHowItIsRead(plan) || dependsOnPartitions(plan)) {
+            Scala.nodes(plan).forEach(node -> IndexedScan.leave(node, "the result depends on how the rows are read"));
             return plan;
+        }
+        if (plan instanceof LocalLimit limit && limit.limitExpr() instanceof Literal rows) {
+            LogicalPlan source = limit.child();
+            while (source instanceof Project || source instanceof Filter) {
+                source = source.children().head();
+            }
+            source.setTagValue(IndexedScan.LIMIT, (Integer) rows.value());
         }
         LogicalPlan node = Scala.mapChildren(plan, Narrowing::everywhere);
         if (node.subqueries().nonEmpty()) {
@@ -77,13 +93,35 @@ final class Narrowing {
                                         && Scala.nodes(node).anyMatch(Join.class::isInstance)));
     }
 
-    /** A seed repeats its numbers only for the same partitions. */
-    private static boolean drawsBySeed(LogicalPlan node) {
+    /** Seeds and counters repeat their numbers only for the same partitions. A CTE does not lie below its readers. */
+    private static boolean dependsOnPartitions(LogicalPlan node) {
+        if (node instanceof WithCTE) {
+            return Scala.nodes(node)
+                    .anyMatch(inner -> !(inner instanceof WithCTE)
+                            && (dependsOnPartitions(inner) || seesHowItIsRead(inner))
+                            && Scala.nodes(inner).anyMatch(CTERelationRef.class::isInstance));
+        }
         return node instanceof Sample
                 || (!node.deterministic()
-                        && Scala.parts(node)
-                                .anyMatch(part -> (part instanceof Rand even && !even.hideSeed())
-                                        || (part instanceof Randn normal && !normal.hideSeed())));
+                        && Scala.list(node.expressions()).stream()
+                                .filter(expression -> !(expression instanceof Alias alias && isHarmless(alias)))
+                                .flatMap(Scala::parts)
+                                .anyMatch(part -> part instanceof MonotonicallyIncreasingID
+                                        || part instanceof SparkPartitionID
+                                        || hasUsersSeed(part)));
+    }
+
+    private static boolean hasUsersSeed(Expression call) {
+        if (call instanceof Rand || call instanceof Randn || call instanceof RandStr) {
+            return (call instanceof Rand even && !even.hideSeed())
+                    || (call instanceof Randn normal && !normal.hideSeed())
+                    || (call instanceof RandStr text && !text.hideSeed());
+        }
+        // A MERGE often calls uuid(), which does not say who chose its seed. Spark's are random longs, so hardly ever
+        // this short.
+        return call instanceof Uuid uuid
+                ? Math.abs((Long) uuid.randomSeed().get()) < 1L << 48
+                : call instanceof ExpressionWithRandomSeed;
     }
 
     private static LogicalPlan byFilter(Filter filter) {

@@ -8,10 +8,14 @@ import io.tidemark.connector.Indexes;
 import io.tidemark.connector.Term;
 import io.trino.plugin.iceberg.IcebergColumnHandle;
 import io.trino.plugin.iceberg.IcebergTypes;
+import io.trino.plugin.iceberg.util.Timestamps;
 import io.trino.spi.predicate.Domain;
 import io.trino.spi.predicate.Range;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.predicate.ValueSet;
+import io.trino.spi.type.TimestampType;
+import io.trino.spi.type.TimestampWithTimeZoneType;
+import io.trino.spi.type.Type;
 import io.trino.spi.type.VarcharType;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +112,9 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
     private static Filter filterOf(Term term, Domain domain) {
         List<Filter> alternatives = new ArrayList<>();
         List<Object> points = new ArrayList<>();
-        for (Range range : domain.getValues().getRanges().getOrderedRanges()) {
+        for (Range range : domain.getValues().getRanges().getOrderedRanges().stream()
+                .flatMap(ScanFilter::asIndexed)
+                .toList()) {
             if (!canBeSent(range)) {
                 return Filter.EVERY_ROW;
             }
@@ -134,6 +140,18 @@ record ScanFilter(TupleDomain<IcebergColumnHandle> enforced, TupleDomain<Iceberg
             alternatives.add(Filter.isNull(term));
         }
         return alternatives.size() == 1 ? alternatives.getFirst() : Filter.or(alternatives);
+    }
+
+    /** Trino rounds the nanoseconds of an INT96 time and an index cuts them off, so it may hold a microsecond less. */
+    private static Stream<Range> asIndexed(Range range) {
+        Type type = range.getType();
+        if (range.isLowUnbounded() || !(type instanceof TimestampType || type instanceof TimestampWithTimeZoneType)) {
+            return Stream.of(range);
+        }
+        long before = (Long) valueOf(range, range.getLowBoundedValue()) - (range.isLowInclusive() ? 1 : 0);
+        Range earlier =
+                Range.equal(type, type instanceof TimestampType ? before : Timestamps.timestampTzFromMicros(before));
+        return range.isSingleValue() ? Stream.of(earlier, range) : Stream.of(earlier.span(range));
     }
 
     /** Trino's text may hold any bytes, and JSON only UTF-8. */

@@ -1,63 +1,36 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
-import io.tidemark.engine.cluster.rpc.Failure;
 import io.tidemark.engine.job.Job;
-import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.task.Lane;
-import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Run;
 import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.PieceReplaced;
-import io.tidemark.timeline.state.Backfill;
 import io.tidemark.timeline.state.DataFile;
-import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Decides what a failed attempt at a build means. Failing an index is final, so it takes more than the word of the
- * workers that happen to be there.
- */
+/** Acts on a failed attempt at a build. */
 final class BuildFailures {
     private static final Logger LOG = LoggerFactory.getLogger(BuildFailures.class);
-    private static final int LEAST_ATTEMPTS = 3;
-
-    /** By then every running worker has found this server. */
-    private static final Duration PATIENCE_WITH_A_REFUSAL = Duration.ofSeconds(10);
-
-    /** By then a worker that was restarting is back. */
-    private static final Duration PATIENCE_WITH_THE_UNEXPLAINED = Duration.ofMinutes(1);
-
-    /** By then a change of keys or of policies has spread. */
-    private static final Duration PATIENCE_WITH_A_DENIAL = Duration.ofMinutes(1);
-
-    private record Progress(Backfill backfill, Optional<Long> oldestDebt) {}
 
     private final Term term;
     private final IndexSpec index;
-    private @Nullable Progress stuckAt;
-    private long stuckSinceNanos;
-    private int attempts;
+    private final BuildInquiry inquiry;
 
     BuildFailures(Term term, IndexSpec index) {
         this.term = term;
         this.index = index;
+        this.inquiry = new BuildInquiry(term, index);
     }
 
     /** Fails the index, or prepares the next attempt. Throws what is to be logged. */
@@ -69,40 +42,8 @@ final class BuildFailures {
         StoreFault.unreadIn(setback)
                 .filter(location -> term.node().store().health().standingOf(location) == Standing.AWAY)
                 .ifPresent(location -> sortPiecesAgain(term.confirmedState(), location, setback));
-        boolean lasting = switch (setback.code()) {
-            case INVALID, TOO_LARGE, UNAUTHORIZED ->
-                stuckFor(mayBeADenial(setback) ? PATIENCE_WITH_A_DENIAL : PATIENCE_WITH_A_REFUSAL);
-            case INTERNAL -> stuckFor(PATIENCE_WITH_THE_UNEXPLAINED);
-            default -> {
-                stuckAt = null;
-                yield false;
-            }
-        };
-        if (lasting) {
-            fail(setback);
-        }
+        inquiry.proveLasting(setback).ifPresent(this::fail);
         throw setback;
-    }
-
-    /** An older worker does not say what kind its refusal is of. */
-    private boolean mayBeADenial(TidemarkException setback) {
-        return StoreFault.is(StoreFault.Kind.DENIED, setback)
-                || (setback.code() == ErrorCode.INVALID
-                        && term.state().header().level() < FeatureLevel.declaredOn(Failure.Cause.class));
-    }
-
-    /** Faults with progress between them are unrelated, and don't add up. */
-    private boolean stuckFor(Duration patience) {
-        Index current = term.state().index(index.id());
-        Progress progress = new Progress(
-                current.backfill(), current.coverage().debt().stream().findFirst());
-        if (!progress.equals(stuckAt)) {
-            stuckAt = progress;
-            stuckSinceNanos = term.scheduler().nanoTime();
-            attempts = 0;
-        }
-        return ++attempts >= LEAST_ATTEMPTS
-                && term.scheduler().since(stuckSinceNanos).compareTo(patience) >= 0;
     }
 
     private void onDamage(DamagedObjectException damage) {
@@ -110,7 +51,8 @@ final class BuildFailures {
         state.retainedLives(damage.location())
                 .map(DataFile::source)
                 .findFirst()
-                .ifPresent(file -> confirm(file, damage));
+                .flatMap(file -> inquiry.proveLost(file, damage))
+                .ifPresent(this::fail);
         sortPiecesAgain(state, damage.location(), damage);
     }
 
@@ -152,50 +94,9 @@ final class BuildFailures {
         }
     }
 
-    /** Reads what the workers did: the indexed columns of one file. */
-    private void confirm(ParquetSource file, DamagedObjectException damage) {
-        if (isLost(file)) {
-            // Cleanup may have taken the file meanwhile.
-            if (term.confirmedState()
-                    .retainedLives(file.location())
-                    .anyMatch(retained -> retained.source().equals(file))) {
-                fail(damage);
-            }
-            return;
-        }
-        stuckAt = null;
-        term.lifetime().pause(PATIENCE_WITH_A_REFUSAL);
-        throw ErrorCode.UNAVAILABLE.error("The server can read a file that no worker can. " + damage.getMessage());
-    }
-
-    /** Throws a fault that may pass. */
-    private boolean isLost(ParquetSource file) {
-        Runnable read = () -> index.entries(term.node().parquet().open(file)).run(_ -> {});
-        try {
-            read.run();
-            return false;
-        } catch (TidemarkException here) {
-            if (StoreFault.is(StoreFault.Kind.DENIED, here) || here.code() == ErrorCode.INVALID) {
-                if (stuckFor(PATIENCE_WITH_A_DENIAL)) {
-                    return true;
-                }
-                throw here;
-            }
-            return here.code() != ErrorCode.UNAVAILABLE
-                    || term.readFaults()
-                            .damageIn(
-                                    term.state(),
-                                    file.location(),
-                                    Set.of(file.location()),
-                                    ReadFaults.Patience.OF_A_LOSS,
-                                    read)
-                            .isPresent();
-        }
-    }
-
-    private void fail(TidemarkException cause) {
+    private void fail(BuildInquiry.Proof proof) {
         TableState state = term.state();
-        LOG.warn("Index {} of table {} failed: {}", state.index(index.id()).name(), state.name(), cause.getMessage());
-        term.record(new IndexFailed(index.id(), cause.getMessage()));
+        LOG.warn("Index {} of table {} failed: {}", state.index(index.id()).name(), state.name(), proof.reason());
+        term.record(new IndexFailed(index.id(), proof.reason()));
     }
 }

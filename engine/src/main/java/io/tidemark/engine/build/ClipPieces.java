@@ -3,8 +3,9 @@ package io.tidemark.engine.build;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.Clipper;
 import io.tidemark.format.run.Clipping;
@@ -40,7 +41,7 @@ public record ClipPieces(
         List<Integer> ranges,
         Output output,
         @Since(2) boolean ownMagic)
-        implements WritingTask<ClipPieces.Written> {
+        implements StorageTask<ClipPieces.Written>, WritingTask<ClipPieces.Written> {
 
     private static final Envelope ENVELOPE = new Envelope("TMCG", 1);
     private static final Envelope OLD_ENVELOPE = new Envelope("TMCL", 1);
@@ -72,7 +73,7 @@ public record ClipPieces(
     }
 
     @Override
-    public Written run(NodeContext node) {
+    public Written run(Storage node) {
         Clipper clipper = new Clipper(node.store(), node.scheduler(), node.cache(), layout, sources);
         Written written =
                 new Written(output.names(node, "clips").get(), new long[ranges.size()], new int[ranges.size()]);

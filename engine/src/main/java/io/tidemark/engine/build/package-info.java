@@ -9,6 +9,6 @@
  *   <li>{@code FinalCheck} makes the index ready at zero debt, or at a cut if stragglers keep it above that.
  * </ol>
  *
- * <p>{@code BuildFailures} decides what happens when a step fails.
+ * <p>{@code BuildFailures} acts when a step fails, and fails the index only on a proof from {@code BuildInquiry}.
  */
 package io.tidemark.engine.build;

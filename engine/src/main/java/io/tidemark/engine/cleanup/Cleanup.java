@@ -23,9 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -170,41 +168,18 @@ public final class Cleanup {
         return mark(state, List.of(), Effort.BACKGROUND);
     }
 
-    /** A period has passed only when {@link InstantAges} say so, and the records' stamps too where they tell an age. */
     public void expire(Retention retention, long furthestHorizon, Effort effort) {
         try {
             TableState state = term.state();
-            expire(state, nextHorizon(state, retention, furthestHorizon), nextVoidBefore(state, retention), effort);
+            expire(state, new RetentionInquiry(term, ages).prove(state, retention, furthestHorizon), effort);
         } finally {
             ages.passOnIfDue();
         }
     }
 
-    private long nextHorizon(TableState state, Retention retention, long furthest) {
-        long byStamps = lastEventIfAhead(state)
-                .or(() -> lastDurableFor(retention.instantSeconds(), state::lastStampedBy))
-                .orElse(0L);
-        long oldEnough = ages.lastOlderThan(retention.instantSeconds(), Math.min(byStamps, furthest));
-        // A horizon is always an event, so that a read by time finds one.
-        Long event = state.history().floorKey(new Replacements(term.node(), state).limit(oldEnough));
-        return event == null ? state.horizon() : event;
-    }
-
-    /** After the clock was set back its stamp tells no age, and an idle table gets no other, so the measured ages decide alone. */
-    private Optional<Long> lastEventIfAhead(TableState state) {
-        return state.lastStampedBy(Long.MAX_VALUE)
-                .filter(last -> last.timeMillis() > term.scheduler().nowMillis())
-                .map(Stamp::instant);
-    }
-
-    private long nextVoidBefore(TableState state, Retention retention) {
-        long byStamps = lastDurableFor(retention.requestSeconds(), state.ledger()::lastMarkBy)
-                .orElse(0L);
-        Long mark = state.ledger().marks().floorKey(ages.lastOlderThan(retention.requestSeconds(), byStamps));
-        return mark == null ? state.ledger().voidBefore() : mark;
-    }
-
-    private void expire(TableState state, long horizon, long voidBefore, Effort effort) {
+    private void expire(TableState state, RetentionInquiry.Proof proof, Effort effort) {
+        long horizon = proof.horizon;
+        long voidBefore = proof.voidBefore;
         List<Long> dead = state.files().idsRemovedThrough(horizon);
         if (dead.isEmpty()
                 && horizon == state.horizon()
@@ -223,20 +198,6 @@ public final class Cleanup {
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
         }
-    }
-
-    /**
-     * Until its put has landed, the instant before it is still the latest, and writers begin on that one. A batch is
-     * stamped before its own put, but after those of all earlier batches.
-     */
-    private Optional<Long> lastDurableFor(long seconds, LongFunction<Optional<Stamp>> lastStampedBy) {
-        long limit = term.scheduler().nowMillis() - seconds * 1000;
-        return lastStampedBy
-                .apply(limit)
-                .flatMap(last -> seconds == 0 || term.sequencer().durableBy(last) <= limit
-                        ? Optional.of(last)
-                        : lastStampedBy.apply(last.timeMillis() - 1))
-                .map(Stamp::instant);
     }
 
     /** A versioned bucket keeps what cleanup has deleted. That may stay for the table's period of erasure, as a backup. */

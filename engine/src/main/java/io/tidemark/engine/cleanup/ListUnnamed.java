@@ -4,8 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.FilePage;
@@ -29,7 +29,7 @@ public record ListUnnamed(
         long[] named,
         @Since(FilePage.FEATURE_LEVEL) @Nullable String after,
         @Since(FilePage.FEATURE_LEVEL) int limit)
-        implements Task<ListUnnamed.Found> {
+        implements StorageTask<ListUnnamed.Found> {
     /** @param unavailable why the folder could not be listed. Another worker would wait for the same store. */
     public record Found(
             List<String> locations, int listed, @Nullable String unavailable) {}
@@ -49,7 +49,7 @@ public record ListUnnamed(
     }
 
     @Override
-    public Found run(NodeContext node) {
+    public Found run(Storage node) {
         try {
             List<ObjectInfo> all = after == null
                     ? node.store().list(folder, Integer.MAX_VALUE)

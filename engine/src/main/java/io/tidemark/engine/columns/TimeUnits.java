@@ -114,11 +114,6 @@ public final class TimeUnits {
                         + "` to true through the Iceberg catalog. Otherwise write those rows again and run `tidemark compact`.");
     }
 
-    /** Whether times that are added now would have another unit than some of the table's. */
-    public boolean anyOdd(TableState table) {
-        return !uses(table).isEmpty();
-    }
-
     /** Throws if new times in these fields, which become microseconds, would join others of another unit. */
     public void checkAdded(TableState table, String source, Collection<String> fields) {
         if (fields.isEmpty()) {

@@ -1,11 +1,12 @@
 package io.tidemark.engine.compaction;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
@@ -27,11 +28,11 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeName("CarryDeaths")
 public record CarryDeletes(
         List<Column> keyColumns, List<DataFile> read, List<DataFile> now, LoggedDeletes log, Output output)
-        implements WritingTask<CarryDeletes.Done> {
+        implements StorageTask<CarryDeletes.Done>, WritingTask<CarryDeletes.Done> {
     record Done(@Nullable VectorRef vector) {}
 
     @Override
-    public Done run(NodeContext node) {
+    public Done run(Storage node) {
         Readers readers = Readers.of(node);
         List<DeletionVector> leftOut = readers.vectorsOf(read);
         List<DeletionVector> dead = new Liveness(readers, keyColumns, log).vectors(now);

@@ -1,10 +1,10 @@
 package io.tidemark.engine.deletion;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Values;
@@ -29,12 +29,12 @@ import org.roaringbitmap.RoaringBitmap;
  */
 @Since(Deletion.FEATURE_LEVEL)
 public record FindMatches(RowCondition condition, List<DataFile> files, List<Long> enclosed, Output output)
-        implements WritingTask<Deletion.Found> {
+        implements StorageTask<Deletion.Found>, WritingTask<Deletion.Found> {
 
     private static final int PARALLEL_FILES = 8;
 
     @Override
-    public Deletion.Found run(NodeContext node) {
+    public Deletion.Found run(Storage node) {
         KeyRanges ranges = new KeyRanges(condition.keyRanges());
         Iterator<RoaringBitmap> matches = node.scheduler()
                 .map(files, PARALLEL_FILES, file -> matchesIn(node, file, ranges))

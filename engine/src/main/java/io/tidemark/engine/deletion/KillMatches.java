@@ -1,9 +1,10 @@
 package io.tidemark.engine.deletion;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
@@ -24,12 +25,12 @@ import java.util.stream.Stream;
  */
 @Since(Deletion.FEATURE_LEVEL)
 public record KillMatches(List<DataFile> files, List<Slice> matches, long instant, Output output)
-        implements WritingTask<KillMatches.Grown> {
+        implements StorageTask<KillMatches.Grown>, WritingTask<KillMatches.Grown> {
 
     record Grown(Map<Long, VectorRef> byFile) {}
 
     @Override
-    public Grown run(NodeContext node) {
+    public Grown run(Storage node) {
         Readers readers = Readers.of(node);
         Iterator<DeletionVector> stored = readers.vectorsOf(files).iterator();
         Iterator<DeletionVector> found =

@@ -1,11 +1,12 @@
 package io.tidemark.engine.folding;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.vector.DeletionVector;
@@ -21,11 +22,11 @@ import java.util.stream.Stream;
 /** Confirms the logged deletes of some files up to an instant, and writes the vectors that grow by them into one object. */
 @JsonTypeName("FoldDeaths")
 public record FoldDeletes(List<Column> keyColumns, List<DataFile> files, LoggedDeletes log, Output output)
-        implements WritingTask<FoldDeletes.Vectors> {
+        implements StorageTask<FoldDeletes.Vectors>, WritingTask<FoldDeletes.Vectors> {
     record Vectors(Map<Long, VectorRef> byFile) {}
 
     @Override
-    public Vectors run(NodeContext node) {
+    public Vectors run(Storage node) {
         List<DeletionVector> vectors = new Liveness(Readers.of(node), keyColumns, log).vectors(files);
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
         Map<Long, VectorRef> grown = new TreeMap<>();

@@ -1,10 +1,11 @@
 package io.tidemark.engine.folding;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.vector.AddressRanges;
@@ -31,11 +32,11 @@ public record MergeDeletes(
         long to,
         @Nullable FileLimits limits,
         boolean all,
-        Output output) implements WritingTask<MergeDeletes.Done> {
+        Output output) implements StorageTask<MergeDeletes.Done>, WritingTask<MergeDeletes.Done> {
     record Done(List<DeleteLogShard> shards, List<Long> worthFolding) {}
 
     @Override
-    public Done run(NodeContext node) {
+    public Done run(Storage node) {
         DigestRows deletes = Readers.of(node).deletes().in(shards, AddressRanges.of(from, to));
         DeleteLogWriter merged = new DeleteLogWriter(node.store(), output.names(node, "deaths"));
         int[] counts = new int[limits == null ? 0 : limits.ids().length];

@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.FileCheck;
 import io.tidemark.engine.liveness.Readers;
@@ -82,7 +82,7 @@ public record CompareFiles(
     }
 
     @Override
-    public Compared run(NodeContext node, SourceReader source) {
+    public Compared run(Storage node, SourceReader source) {
         List<Opened> opened = open(node, source);
         List<DataFile> held =
                 pairs.stream().flatMap(pair -> Stream.ofNullable(pair.held)).toList();
@@ -128,7 +128,7 @@ public record CompareFiles(
         return Compared.class;
     }
 
-    private List<Opened> open(NodeContext node, SourceReader source) {
+    private List<Opened> open(Storage node, SourceReader source) {
         List<Integer> places = IntStream.range(0, pairs.size())
                 .filter(place -> pairs.get(place).entry != null)
                 .boxed()
@@ -163,7 +163,7 @@ public record CompareFiles(
                 .toList();
     }
 
-    private ShuffledRows sift(NodeContext node, SourceReader source, List<Opened> opened, List<FileCheck> checks) {
+    private ShuffledRows sift(Storage node, SourceReader source, List<Opened> opened, List<FileCheck> checks) {
         List<Opened> reached = opened.stream()
                 .filter(file -> pairs.get(file.place).scopes.length > 0)
                 .toList();
@@ -193,7 +193,7 @@ public record CompareFiles(
 
     /** @param check the table's doubts, which the same read decides */
     private void sift(
-            NodeContext node,
+            Storage node,
             Opened file,
             List<Column> columns,
             HashFilter filter,

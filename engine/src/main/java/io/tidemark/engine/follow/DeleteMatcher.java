@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceReader;
@@ -25,13 +25,13 @@ final class DeleteMatcher {
     /** An upsert usually brings deletes by key and by position. */
     private static final int KINDS_AT_ONCE = 2;
 
-    private final NodeContext node;
+    private final Storage node;
     private final SourceReader source;
     private final List<Target> targets;
     private final BiPredicate<Deletion, Target> applies;
     private final List<DeletedRows> found;
 
-    DeleteMatcher(NodeContext node, SourceReader source, List<Target> targets, BiPredicate<Deletion, Target> applies) {
+    DeleteMatcher(Storage node, SourceReader source, List<Target> targets, BiPredicate<Deletion, Target> applies) {
         this.applies = applies;
         this.node = node;
         this.source = source;

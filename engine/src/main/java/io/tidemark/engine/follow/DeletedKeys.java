@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
@@ -29,7 +29,7 @@ final class DeletedKeys {
 
     private final HashFilter filter;
 
-    DeletedKeys(List<Deletion> unordered, List<Column> columns, NodeContext node, SourceReader source) {
+    DeletedKeys(List<Deletion> unordered, List<Column> columns, Storage node, SourceReader source) {
         deletions = unordered.stream()
                 .sorted(Comparator.comparingInt(Deletion::step))
                 .toList();

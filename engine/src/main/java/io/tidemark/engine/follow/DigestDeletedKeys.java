@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.DigestRows;
@@ -24,7 +24,7 @@ public record DigestDeletedKeys(String layout, List<SourceFile> deletes, int fir
     public record Digested(byte[] rows) {}
 
     @Override
-    public Digested run(NodeContext node, SourceReader source) {
+    public Digested run(Storage node, SourceReader source) {
         List<List<byte[]>> keys = node.scheduler()
                 .map(
                         deletes,

@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -22,7 +22,7 @@ public record FindChanges(String layout, List<SourceSnapshot> snapshots)
     public record Differences(List<Difference> list) {}
 
     @Override
-    public Differences run(NodeContext node, SourceReader source) {
+    public Differences run(Storage node, SourceReader source) {
         List<Difference> differences = new ArrayList<>();
         int room = MOST_ENTRIES;
         while (differences.size() + 1 < snapshots.size()) {

@@ -2,7 +2,7 @@ package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -46,7 +46,7 @@ public record FindDeletes(
     public record Found(Map<Long, VectorRef> vectors, List<Long> revived) {}
 
     @Override
-    public Found run(NodeContext node, SourceReader source) {
+    public Found run(Storage node, SourceReader source) {
         List<DeletionVector> stored = KnownDeletes.vectors(
                 logged, Readers.of(node), targets.stream().map(Target::file).toList());
         List<Target> alive = IntStream.range(0, targets.size())

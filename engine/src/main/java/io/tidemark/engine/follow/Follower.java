@@ -9,25 +9,22 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
-import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.SourceNoted;
-import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Following;
-import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +83,13 @@ public final class Follower {
     private volatile boolean retakeWanted;
     private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
     private volatile boolean firstDeletesWanted;
+
+    /** Callers that have missed a file while the table lacks its first deletes. Only a new take-in shows whether it was removed. */
+    private final AtomicInteger awaitingANewBeginning = new AtomicInteger();
+
+    /** Set before a run's look, since an earlier look may still have the file. */
     private volatile boolean newBeginningWanted;
+
     private long takenInNanos;
     private volatile long polledNanos;
     private volatile boolean lookFailed;
@@ -263,19 +266,17 @@ public final class Follower {
         if (term.confirmedState().retainedLives(location).findAny().isEmpty()) {
             return;
         }
-        newBeginningWanted = Following.lacksDeletes(term.state());
-        SourceHead head = awaitRun(newBeginningWanted ? LONGEST_WAIT_FOR_AN_INDEX : PATIENCE).head;
-        TableState state = term.state();
-        long removal = removalOf(location, state).orElse(DataFile.NOT_REMOVED);
-        if (removal != DataFile.NOT_REMOVED
-                && (new RetypedFile(term.node().parquet(), state, location).fitsNoLonger()
-                        || new RemovedFile(term.node().store(), state, location).isGone(head))) {
-            term.record(expiryBefore(Math.max(removal, afterLastExpired(state, head)), state));
-        }
+        SourceHead head = (Following.lacksDeletes(term.state()) ? beginAnew() : awaitRun(PATIENCE)).head;
+        new RemovalInquiry(term.node(), term.state()).prove(location, head).ifPresent(proof -> proof.expire(term));
     }
 
-    static Cleaned expiryBefore(long oldest, TableState state) {
-        return new Cleaned(oldest, 0, state.files().idsRemovedThrough(oldest), List.of());
+    private Reached beginAnew() {
+        awaitingANewBeginning.incrementAndGet();
+        try {
+            return awaitRun(LONGEST_WAIT_FOR_AN_INDEX);
+        } finally {
+            awaitingANewBeginning.decrementAndGet();
+        }
     }
 
     /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
@@ -306,38 +307,11 @@ public final class Follower {
         term.scheduler().await(runs.next());
     }
 
-    /** The first instant from which the source still has every snapshot. Those after the look don't count. */
-    private static long afterLastExpired(TableState state, SourceHead head) {
-        long after = 0;
-        boolean looked = false;
-        for (Snapshot snapshot : state.snapshots().descendingMap().values()) {
-            looked |= snapshot.id() == head.current().id();
-            if (looked && snapshot.id() != head.current().id() && !head.has(snapshot.id())) {
-                return after;
-            }
-            after = snapshot.instant();
-        }
-        return 0;
-    }
-
-    /** A live file hides a removed one of its path, unless the path has passed to other bytes. */
-    private static OptionalLong removalOf(String location, TableState state) {
-        List<DataFile> files = state.retainedLives(location).toList();
-        return files.stream()
-                .filter(file -> file.removed()
-                        && files.stream()
-                                .noneMatch(live -> !live.removed()
-                                        && Objects.equals(
-                                                live.source().etag(),
-                                                file.source().etag())))
-                .mapToLong(DataFile::removedAt)
-                .max();
-    }
-
     private Reached run() {
         if (stopped) {
             throw Term.ended();
         }
+        newBeginningWanted = awaitingANewBeginning.get() > 0;
         Reached outcome = null;
         try {
             outcome = followAndReport();
@@ -450,8 +424,9 @@ public final class Follower {
             term.record(new SourceCompared(term.state().instant()));
         }
         if (following().position() == null || (newBeginningWanted && Following.lacksDeletes(term.state()))) {
-            newBeginningWanted = false;
             mirror.takeIn(head);
+            newBeginningWanted = false;
+            checks.beginFirstPause();
             takenInNanos = term.scheduler().nanoTime();
         }
         if (following().unappliedKey() instanceof List<Integer> key) {

@@ -2,6 +2,7 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.parquet.ParquetSource;
@@ -32,7 +33,7 @@ public record InspectFiles(
     }
 
     @Override
-    public Inspected run(NodeContext node, SourceReader source) {
+    public Inspected run(Storage node, SourceReader source) {
         return new Inspected(node.parquet()
                 .inspectForBuilds(
                         packFor,

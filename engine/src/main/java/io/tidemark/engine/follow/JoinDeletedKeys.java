@@ -1,10 +1,10 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.settling.ShuffledRows;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.store.Slice;
 import java.util.List;
@@ -14,14 +14,14 @@ import java.util.stream.IntStream;
 
 /** Finds the rows of one range of a {@link KeyJoin} whose key a later delete has, in a scope of theirs. */
 @Since(4)
-public record JoinDeletedKeys(List<Slice> deletes, List<Slice> rows) implements Task<JoinDeletedKeys.Dead> {
+public record JoinDeletedKeys(List<Slice> deletes, List<Slice> rows) implements StorageTask<JoinDeletedKeys.Dead> {
     private static final int PARALLEL_READS = 32;
 
     /** @param byFile by the number in the rows' addresses */
     public record Dead(Map<Long, DeadRows> byFile) {}
 
     @Override
-    public Dead run(NodeContext node) {
+    public Dead run(Storage node) {
         DigestRows last = lastOfEach(DigestRows.join(node.scheduler()
                         .map(deletes, PARALLEL_READS, slice -> lastOfEach(ShuffledRows.read(slice, node))))
                 .sorted());

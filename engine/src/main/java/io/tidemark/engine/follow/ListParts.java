@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourcePart;
 import io.tidemark.engine.source.SourceReader;
 import java.util.List;
@@ -12,7 +12,7 @@ public record ListParts(String layout, String listing) implements SourceTask<Lis
     public record Parts(List<SourcePart> list) {}
 
     @Override
-    public Parts run(NodeContext node, SourceReader source) {
+    public Parts run(Storage node, SourceReader source) {
         return new Parts(source.parts(listing));
     }
 

@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import java.util.List;
@@ -14,7 +14,7 @@ public record ListTargets(String layout, List<SourceFile> deletes) implements So
     public record Locations(List<List<String>> list) {}
 
     @Override
-    public Locations run(NodeContext node, SourceReader source) {
+    public Locations run(Storage node, SourceReader source) {
         return new Locations(node.scheduler()
                 .map(
                         deletes,

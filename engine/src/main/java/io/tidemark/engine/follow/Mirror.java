@@ -58,6 +58,9 @@ final class Mirror {
     private static final int FILES_LOOKED_AT_AT_ONCE = 1 << 18;
     private static final int QUICK_FOOTERS = 256;
 
+    /** Each try reads the whole list of files. After this many, only the newest snapshot is likely to last long enough. */
+    private static final int MOST_TRIES_OF_OLD_SNAPSHOTS = 4;
+
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
@@ -71,8 +74,8 @@ final class Mirror {
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
 
-    /** It has passed over a snapshot, and not followed one by its changes since. The oldest is then likely to expire too. */
-    private boolean outrun;
+    /** How often it has passed over snapshots since it last followed one by its changes. */
+    private int timesOutrun;
 
     /** The columns of the equality deletes in the last round that had any, if they took a long read with no index. */
     private volatile Set<List<Integer>> costlyKeys = Set.of();
@@ -109,7 +112,7 @@ final class Mirror {
             head.find(position.id()).ifPresent(again -> pending.addFirst(new Turn(again, sinceMillis, false)));
             resume(head, pending);
         }
-        outrun &= !pending.isEmpty();
+        timesOutrun = pending.isEmpty() ? 0 : timesOutrun;
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
@@ -122,7 +125,7 @@ final class Mirror {
                 }
                 followed = 0;
             }
-            outrun &= followed == 0;
+            timesOutrun = followed > 0 ? 0 : timesOutrun;
             pending.subList(0, followed).clear();
             if (followed == 0) {
                 mostSteps = Math.ceilDiv(steps.size(), 2);
@@ -146,10 +149,6 @@ final class Mirror {
     /** Whether the next round would read the key columns again, while an index is being built that spares it that. */
     boolean gainsByWaiting() {
         return IndexedDeletes.willServe(term.state(), costlyKeys);
-    }
-
-    boolean hasCostlyDeletes() {
-        return !costlyKeys.isEmpty();
     }
 
     /**
@@ -243,11 +242,11 @@ final class Mirror {
 
     /** Compares the table with the first of these snapshots that can be read, and takes it and those before off the list. */
     private void resume(SourceHead head, List<Turn> pending) {
-        if (outrun && pending.size() > 1) {
+        if (timesOutrun >= MOST_TRIES_OF_OLD_SNAPSHOTS && pending.size() > 1) {
             pending.subList(0, pending.size() - 1).clear();
             pending.set(0, pending.getFirst().withGap());
         }
-        while (pending.size() > 1) {
+        for (int tries = 1; pending.size() > 1; tries++) {
             Turn turn = pending.removeFirst();
             Optional<TidemarkException> failure =
                     passing.tryFirst(turn.snapshot().id(), () -> reconcile(head, turn));
@@ -258,12 +257,14 @@ final class Mirror {
                     "Table {} passes over snapshots of its source. {}",
                     term.state().name(),
                     failure.get().getMessage());
-            outrun = true;
-            // Its descendants are likely to fail too, and each try reads the whole list of files.
-            long passed = turn.snapshot().id();
-            while (pending.size() > 1 && pending.getFirst().snapshot().parentId() == passed) {
-                passed = pending.removeFirst().snapshot().id();
-            }
+            timesOutrun += tries == 1 ? 1 : 0;
+            Survivors survivors = new Survivors(workers, term.node().store(), layoutOf(head), List.copyOf(pending));
+            pending.subList(
+                            0,
+                            tries < MOST_TRIES_OF_OLD_SNAPSHOTS
+                                    ? survivors.firstWhole()
+                                    : survivors.firstNotDescendedFrom(turn))
+                    .clear();
             pending.set(0, pending.getFirst().withGap());
         }
         reconcile(head, pending.removeFirst());
@@ -486,9 +487,15 @@ final class Mirror {
         }
     }
 
-    /** Their instants hold values that the source does not read, and an instant never changes. */
+    /** The instants before the last snapshot hold values that the source does not read, and an instant never changes. */
+    static final class Retaken extends ExpiryProof {
+        private Retaken(TableState state) {
+            super(state.snapshots().lastKey(), state);
+        }
+    }
+
     void expireEarlierSnapshots() {
-        term.record(Follower.expiryBefore(term.state().snapshots().lastKey(), term.state()));
+        new Retaken(term.state()).expire(term);
     }
 
     /** The footers of the added files have been read. */

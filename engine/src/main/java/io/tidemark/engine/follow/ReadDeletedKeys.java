@@ -1,6 +1,6 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.KeyVisitor;
@@ -18,7 +18,7 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
     public record Keys(List<byte[]> list) {}
 
     @Override
-    public Keys run(NodeContext node, SourceReader source) {
+    public Keys run(Storage node, SourceReader source) {
         return new Keys(node
                 .scheduler()
                 .map(deletes, parallelReads(node, deletes.stream()), file -> keysOf(file, columns, node, source))
@@ -37,12 +37,12 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
         return Keys.class;
     }
 
-    static int parallelReads(NodeContext node, Stream<SourceFile> deletes) {
+    static int parallelReads(Storage node, Stream<SourceFile> deletes) {
         return SourceTask.parallelReads(
                 node, deletes.mapToLong(SourceFile::rows).max().orElse(0));
     }
 
-    static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source) {
+    static List<byte[]> keysOf(SourceFile deletes, List<Column> columns, Storage node, SourceReader source) {
         List<byte[]> keys = new ArrayList<>();
         forEachKey(
                 deletes,
@@ -54,7 +54,7 @@ public record ReadDeletedKeys(String layout, List<SourceFile> deletes, List<Colu
     }
 
     static void forEachKey(
-            SourceFile deletes, List<Column> columns, NodeContext node, SourceReader source, KeyVisitor visitor) {
+            SourceFile deletes, List<Column> columns, Storage node, SourceReader source, KeyVisitor visitor) {
         node.parquet()
                 .open(source.inspect(deletes, new Schema(columns, List.of())))
                 .keys(columns)

@@ -3,7 +3,7 @@ package io.tidemark.engine.follow;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourcePart;
 import io.tidemark.engine.source.SourceReader;
@@ -26,7 +26,7 @@ public record ReadParts(
     public record Entries(List<SourceFile> list) {}
 
     @Override
-    public Entries run(NodeContext node, SourceReader source) {
+    public Entries run(Storage node, SourceReader source) {
         AtomicLong room = new AtomicLong(most == 0 ? Long.MAX_VALUE : most);
         return new Entries(node
                 .scheduler()

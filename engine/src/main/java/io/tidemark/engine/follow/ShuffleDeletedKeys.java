@@ -1,7 +1,6 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.settling.ShuffledRows;
 import io.tidemark.engine.source.SourceFile;
@@ -28,7 +27,7 @@ public record ShuffleDeletedKeys(String layout, List<SourceFile> deletes, int ra
     public record Shuffled(ShuffledRows keys, List<Slice> hashes, long count) {}
 
     @Override
-    public Shuffled run(NodeContext node, SourceReader source) {
+    public Shuffled run(Storage node, SourceReader source) {
         List<Column> columns = source.columns(deletes.getFirst().equalityIds());
         List<Slice> hashes = new CopyOnWriteArrayList<>();
         AtomicLong count = new AtomicLong();

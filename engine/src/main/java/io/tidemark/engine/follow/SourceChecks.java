@@ -56,9 +56,14 @@ final class SourceChecks {
         this.term = term;
         this.mend = mend;
         this.retryNanos = term.scheduler().nanoTime();
+        beginFirstPause();
+    }
+
+    /** Again after a take-in, which may outlast it. A comparison that began then would hold up the first build. */
+    void beginFirstPause() {
         // A server begins many terms at once, so their first comparisons are spread.
         long seconds = SHORTEST_PAUSE.toSeconds();
-        this.dueNanos = retryNanos
+        dueNanos = term.scheduler().nanoTime()
                 + Duration.ofSeconds(
                                 seconds / 2 + Math.floorMod(term.state().id().hashCode(), seconds))
                         .toNanos();
@@ -165,7 +170,7 @@ final class SourceChecks {
         while (from > term.state().horizon() && term.state().snapshots().lowerKey(from) instanceof Long earlier) {
             if (workOnHistory.compareTo(LONGEST_WORK_ON_HISTORY) > 0) {
                 if (lastTime) {
-                    expireThrough(from - 1);
+                    new Unconfirmed(from - 1, term.state()).expire(term);
                 }
                 break;
             }
@@ -191,14 +196,15 @@ final class SourceChecks {
         Optional<Findings> found = compare(term.state(), head, instant, depth);
         found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
-            expireThrough(instant);
+            new Unconfirmed(instant, term.state()).expire(term);
         }
     }
 
-    private void expireThrough(long instant) {
-        TableState state = term.state();
-        term.record(
-                Follower.expiryBefore(Objects.requireNonNull(state.snapshots().higherKey(instant)), state));
+    /** An instant differs from the source, or is in doubt and cannot be compared. */
+    static final class Unconfirmed extends ExpiryProof {
+        private Unconfirmed(long instant, TableState state) {
+            super(Objects.requireNonNull(state.snapshots().higherKey(instant)), state);
+        }
     }
 
     private void report(long instant, Findings findings) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.task.Task;
@@ -27,7 +28,7 @@ public interface SourceTask<R> extends Task<R> {
     /** See {@link SourceHead#layout}. */
     String layout();
 
-    R run(NodeContext node, SourceReader source);
+    R run(Storage node, SourceReader source);
 
     /** The delete files that it opens. */
     default Stream<SourceFile> deleteFiles() {
@@ -51,12 +52,12 @@ public interface SourceTask<R> extends Task<R> {
     }
 
     /** For files that are decoded, of up to this many rows each. A few million rows at once bound the heap. */
-    static int parallelReads(NodeContext node, long mostRows) {
+    static int parallelReads(Storage node, long mostRows) {
         return node.store().distance().near() ? 8 : Math.clamp((4L << 20) / Math.max(1, mostRows), 8, 64);
     }
 
     /** Small reads mostly wait, unless the store is a folder. */
-    static int parallelReads(NodeContext node) {
+    static int parallelReads(Storage node) {
         return node.store().distance().near() ? 4 : 256;
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.source.Census;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceReader;
@@ -44,7 +44,7 @@ public record TakeCensus(String layout, String listing, int share, int shares) i
     public record Found(List<Entry> entries, Map<Integer, SourceFile> deletes) {}
 
     @Override
-    public Found run(NodeContext node, SourceReader source) {
+    public Found run(Storage node, SourceReader source) {
         Census census = source.census(listing, share, shares);
         Map<Integer, SourceFile> deletes = new TreeMap<>();
         Map<SourceFile, Integer> numbers = new HashMap<>();

@@ -1,11 +1,12 @@
 package io.tidemark.engine.index;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.build.Shards;
 import io.tidemark.engine.liveness.ErasedRows;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.GapWriter;
@@ -33,9 +34,9 @@ public record IndexGaps(
         long[] starts,
         Output output,
         @Since(ErasedEntries.FEATURE_LEVEL) @Nullable Map<Long, ErasedRows> erased)
-        implements WritingTask<Shards> {
+        implements StorageTask<Shards>, WritingTask<Shards> {
     @Override
-    public Shards run(NodeContext node) {
+    public Shards run(Storage node) {
         RowMask leftOut = new RowMask();
         if (erased != null) {
             erased.forEach((start, rows) -> leftOut.add(start, rows.positions(Readers.of(node))));

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The writes that have begun and not yet ended, as their sequencer hears of them. They are only counted: mistaking one
@@ -39,11 +40,23 @@ public final class WritesInFlight {
     }
 
     public long committing(int parts, LongSupplier commit) {
+        long startNanos = scheduler.nanoTime();
         commitBegins(parts);
         try {
             return commit.getAsLong();
         } finally {
-            commitEnds();
+            commitEnds(scheduler.since(startNanos));
+        }
+    }
+
+    /** For what a server does before a commit, such as the checks of its files, together with that commit. */
+    public <T> T during(Supplier<T> write) {
+        long startNanos = scheduler.nanoTime();
+        replace(0, true);
+        try {
+            return write.get();
+        } finally {
+            end(scheduler.since(startNanos));
         }
     }
 
@@ -52,7 +65,7 @@ public final class WritesInFlight {
         replace(parts, true);
     }
 
-    public void commitEnds() {
+    public void commitEnds(Duration took) {
         scheduler.noteCommit();
         synchronized (this) {
             commitBeforeNanos = lastCommitNanos;
@@ -60,7 +73,7 @@ public final class WritesInFlight {
             double seconds = (lastCommitNanos - commitBeforeNanos) / 1e9;
             recentCommits = 1 + recentCommits * Math.exp(-seconds / RATE_MEMORY_SECONDS);
         }
-        replace(1, false);
+        end(took);
     }
 
     /** Rounded up, and zero unless commits flow. A lone commit, such as an import, is no flow. */
@@ -82,6 +95,11 @@ public final class WritesInFlight {
     /** Raised on the thread of a write as it begins or ends. */
     public Signal changes() {
         return changes;
+    }
+
+    /** One that was overdue is forgotten already. Ending another in its place would show gaps where there are none. */
+    private void end(Duration took) {
+        replace(took.compareTo(LONGEST_WAIT) < 0 ? 1 : 0, false);
     }
 
     private void replace(int ended, boolean begun) {

@@ -41,6 +41,13 @@ public final class LostFiles {
         explainer = follower;
     }
 
+    /** Does nothing for an own table. */
+    public void explain(String location) {
+        if (explainer instanceof Consumer<String> follower) {
+            follower.accept(location);
+        }
+    }
+
     /** The same outcome, but damage only once it has been explained, and {@code unavailable} if it cannot be yet. */
     <R> CompletableFuture<R> explained(CompletableFuture<R> outcome, Scheduler scheduler) {
         Consumer<String> follower = explainer;

@@ -117,7 +117,7 @@ public final class UnreadableFiles {
                     .filter(this::isAway)
                     .findFirst()
                     .ifPresent(file -> {
-                        throw ErrorCode.REFUSED.error("Cannot read "
+                        throw ErrorCode.UNAVAILABLE.error("Cannot read "
                                 + term.node().store().uriOf(file.source().location())
                                 + ": its store is away. All else is done. Repeat the request once it is back.");
                     });

@@ -119,6 +119,10 @@ public final class FileCheck {
         }
     }
 
+    int doubtCount() {
+        return doubts.size();
+    }
+
     List<TailHit> pendingHits() {
         return hits;
     }

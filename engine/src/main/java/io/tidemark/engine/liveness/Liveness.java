@@ -1,5 +1,7 @@
 package io.tidemark.engine.liveness;
 
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.Fanout;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.DigestRows;
@@ -40,8 +42,10 @@ public final class Liveness {
     /** Fetching one key by position costs about as much as reading this many in a row. */
     private static final int ROWS_PER_FETCH = 1024;
 
-    /** Hits and doubts wait to be confirmed, at about 150 bytes each. This bounds them in a group of files. */
-    private static final int GROUP_ROWS = 1 << 19;
+    private static final int BYTES_PER_DOUBT = 150;
+
+    /** Hits and doubts wait to be confirmed. This bounds them in a group of files, to under 4% of the heap. */
+    private static final int GROUP_ROWS = (int) Math.min(1 << 19, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) >> 12);
 
     /** The commits that some file is not settled past, up to the instant {@code lastWrite}. */
     record Unsettled(TailIndex keys, long lastWrite, ToLongFunction<DataFile> settledThrough) {
@@ -154,6 +158,12 @@ public final class Liveness {
 
     /** @param firstSay is called for each stretch of the deletes, and may {@linkplain FileCheck#decide decide} doubts in some cheaper way */
     public List<DeletionVector> vectors(List<DataFile> files, Consumer<List<FileCheck>> firstSay) {
+        try (Heap.Claim memory = readers.scheduler().heap().claim(HeapAccount.DOUBTS)) {
+            return vectors(files, firstSay, memory);
+        }
+    }
+
+    private List<DeletionVector> vectors(List<DataFile> files, Consumer<List<FileCheck>> firstSay, Heap.Claim memory) {
         List<DeleteLogShard> shards = shardsFor(files);
         Deque<Supplier<DigestRows>> stretches = new ArrayDeque<>();
         List<FileCheck> checks = check(files, shards, () -> {
@@ -162,6 +172,7 @@ public final class Liveness {
         });
         // One file may have any number of deletes, so the doubts of each stretch end before the next is read.
         for (Supplier<DigestRows> next : stretches) {
+            count(checks, memory);
             firstSay.accept(checks);
             readers.scheduler().map(inDoubt(checks), PARALLEL_FILES, check -> {
                 readers.scheduler().betweenSteps();
@@ -171,6 +182,7 @@ public final class Liveness {
             checks.forEach(FileCheck::pack);
             addLogged(checks, next.get());
         }
+        count(checks, memory);
         firstSay.accept(checks);
         int done = 0;
         int hits = 0;
@@ -187,6 +199,7 @@ public final class Liveness {
             hits += ofGroup.stream()
                     .mapToInt(check -> check.pendingHits().size())
                     .sum();
+            count(hits, memory);
             if (hits >= GROUP_ROWS) {
                 confirm(checks);
                 hits = 0;
@@ -194,6 +207,15 @@ public final class Liveness {
         }
         confirm(checks);
         return checks.stream().map(FileCheck::vector).toList();
+    }
+
+    private static void count(List<FileCheck> checks, Heap.Claim memory) {
+        count(checks.stream().mapToLong(FileCheck::doubtCount).sum(), memory);
+    }
+
+    /** The claim keeps its peak, since the next group may need as much. It is in whole MiB, so that a small check takes no lock. */
+    private static void count(long doubts, Heap.Claim memory) {
+        memory.set(Math.max(memory.bytes(), (doubts * BYTES_PER_DOUBT) >> 20 << 20));
     }
 
     /** Divides files, in order, into groups that are best checked together. */

@@ -5,9 +5,8 @@ import io.tidemark.core.ReadCache;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -19,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows by their positions, for a large lookup. They come back in the order of the pieces. */
-public record FetchRows(List<Column> columns, List<Piece> pieces) implements Task<FetchRows.Fetched> {
+public record FetchRows(List<Column> columns, List<Piece> pieces) implements StorageTask<FetchRows.Fetched> {
     /** If the rows take more, the task fails, and the server finds out how many fit. */
     private static final long MOST_BYTES = 2 * Portions.MOST_BYTES;
 
@@ -44,7 +43,7 @@ public record FetchRows(List<Column> columns, List<Piece> pieces) implements Tas
     }
 
     @Override
-    public Fetched run(NodeContext node) {
+    public Fetched run(Storage node) {
         try (ReadRoom task = ReadRoom.eagerIn(node.scheduler().heap())) {
             return fetch(node, task.part(MOST_BYTES));
         }

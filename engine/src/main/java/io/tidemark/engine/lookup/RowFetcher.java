@@ -1,5 +1,7 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.Address;
@@ -55,6 +57,7 @@ final class RowFetcher {
     private final List<Column> keyColumns;
 
     private @Nullable Supplier<LongPredicate> untouched;
+    private boolean exactTimes;
 
     RowFetcher(
             TableView view,
@@ -116,6 +119,11 @@ final class RowFetcher {
     /** Before the first fetch: gives the addresses of rows whose keys have no write in the tail. */
     RowFetcher exempting(@Nullable Supplier<LongPredicate> rows) {
         untouched = rows;
+        return this;
+    }
+
+    RowFetcher withExactTimes(boolean exact) {
+        exactTimes = exact;
         return this;
     }
 
@@ -245,7 +253,7 @@ final class RowFetcher {
                 .filter(position -> !check.kills(position))
                 .toArray();
         return new Want(
-                check.file(),
+                asRead(check.file()),
                 Arrays.stream(positions).anyMatch(check::needsKey) ? keyedColumns : plainColumns,
                 positions);
     }
@@ -288,7 +296,19 @@ final class RowFetcher {
         }
         trace.fetchedRows(() -> "Fetched " + positions.length + " candidates from "
                 + file.source().location());
-        return fetches.fetch(file, columns, positions, room);
+        try {
+            return fetches.fetch(asRead(file), columns, positions, room);
+        } catch (DamagedObjectException e) {
+            // A file with nanoseconds needs no repair.
+            throw exactTimes ? ErrorCode.REFUSED.error(e.getMessage(), e) : e;
+        }
+    }
+
+    private DataFile asRead(DataFile file) {
+        return exactTimes
+                ? file.withSource(
+                        file.source().withBinding(file.source().binding().withUnchecked(true)))
+                : file;
     }
 
     private static KeyBatch keysOf(List<Object[]> rows, List<Column> rowColumns, IndexTerms terms) {

@@ -1,6 +1,10 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Tick;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.state.TableState;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SpeculativeLookup {
     private static final Logger LOG = LoggerFactory.getLogger(SpeculativeLookup.class);
+    private static final Set<ErrorCode> REFUSALS = Set.of(ErrorCode.NOT_READY, ErrorCode.NOT_FOUND, ErrorCode.INVALID);
 
     private record Early(long instant, Answer answer) {}
 
@@ -27,8 +32,14 @@ final class SpeculativeLookup {
 
     /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
     Answer answer(ReadOptions options, Predicate<TableState> worthwhile) {
-        if (options.namedInstant() instanceof Long instant) {
-            return lookup.apply(source.including(instant));
+        Long named = options.namedInstant();
+        if (options.arrival() instanceof Tick arrival
+                && source.foundSince(arrival) instanceof TableState found
+                && (named == null || named <= found.instant())) {
+            return lookup.apply(found);
+        }
+        if (named != null) {
+            return answerAt(named);
         }
         TableState fresh = source.fresh(() -> begin(worthwhile));
         if (early != null) {
@@ -38,6 +49,20 @@ final class SpeculativeLookup {
             early.answer().close();
         }
         return lookup.apply(fresh);
+    }
+
+    /** With the store away the state may be old. It has the instant's rows, but may lack an index or a column that is there by now. */
+    private Answer answerAt(long instant) {
+        TableState state = source.including(instant);
+        boolean mayBeOld = source.storeIsAway();
+        try {
+            return lookup.apply(state);
+        } catch (TidemarkException failure) {
+            if (mayBeOld && REFUSALS.contains(failure.code())) {
+                return lookup.apply(source.fresh());
+            }
+            throw failure;
+        }
     }
 
     private void begin(Predicate<TableState> worthwhile) {

@@ -53,7 +53,8 @@ public final class TableReader {
             AskedColumns asked,
             LongPredicate files,
             boolean takenWhole,
-            boolean descending) {
+            boolean descending,
+            boolean exactTimes) {
         List<Column> columns() {
             return asked.columns();
         }
@@ -368,7 +369,9 @@ public final class TableReader {
                 true,
                 options.explain(),
                 ReadOptions.Order.CHEAPEST,
-                options.maxLag());
+                options.maxLag(),
+                false,
+                options.arrival());
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {
@@ -433,7 +436,15 @@ public final class TableReader {
         int query = Objects.hash(state.id(), index.id(), ranges.fingerprint());
         PageToken start = start(
                 state, heavyDebt.avoidedBy(options, state, index.id()), descending ? ~query : query, inIndexOrder);
-        return new Question(index, ranges, start, asked, files == null ? _ -> true : files, files != null, descending);
+        return new Question(
+                index,
+                ranges,
+                start,
+                asked,
+                files == null ? _ -> true : files,
+                files != null,
+                descending,
+                options.exactTimes());
     }
 
     private Iterator<Row> rows(
@@ -499,7 +510,8 @@ public final class TableReader {
 
     private RowFetcher fetcher(TableView view, Question question, KeptFetches fetches, ReadRoom room, ReadTrace trace) {
         return new RowFetcher(
-                view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace);
+                        view, fetches, spread(), question.index(), question.ranges(), question.columns(), room, trace)
+                .withExactTimes(question.exactTimes());
     }
 
     private Function<List<Entry>, Iterator<Row>> fetchingEntries(

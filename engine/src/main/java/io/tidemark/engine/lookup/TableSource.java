@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
@@ -25,6 +26,16 @@ public interface TableSource {
     /** As {@link #fresh}, for a read of that instant, which may go on while the store is away. */
     default TableState including(long instant) {
         return fresh();
+    }
+
+    /** Whether {@link #including} goes on without the store. */
+    default boolean storeIsAway() {
+        return false;
+    }
+
+    /** A state with every commit that was acknowledged before the tick, if another read has looked for one since. */
+    default @Nullable TableState foundSince(Tick tick) {
+        return null;
     }
 
     /** The newest state that is at hand, which may lack commits. */

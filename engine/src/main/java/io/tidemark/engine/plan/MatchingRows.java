@@ -24,7 +24,7 @@ final class MatchingRows {
     private MatchingRows() {}
 
     /** The consumer gets a row and its address. */
-    static void forEach(RowFiles.Request request, ObjLongConsumer<Object[]> consumer) {
+    static void forEach(RowFiles.Request request, ReadOptions options, ObjLongConsumer<Object[]> consumer) {
         spareTheKeys(request);
         List<Matches> cover = request.selection().cheapest().orElseThrow();
         Set<Long> seen = new HashSet<>();
@@ -35,8 +35,8 @@ final class MatchingRows {
                     .toList();
             int[] places = fetched.stream().mapToInt(request.columns()::indexOf).toArray();
             Object[] blank = request.columns().stream().map(known::get).toArray();
-            try (Answer answer =
-                    request.selection().lookUp(request.reader(), matches, optionsFor(request.at(), fetched))) {
+            try (Answer answer = request.selection()
+                    .lookUp(request.reader(), matches, optionsFor(options.withAt(request.at()), fetched))) {
                 if (!fetched.isEmpty() && !answer.columns().equals(fetched)) {
                     throw ErrorCode.REFUSED.error("The table's columns have changed");
                 }
@@ -84,8 +84,7 @@ final class MatchingRows {
         return known;
     }
 
-    private static ReadOptions optionsFor(long at, List<Column> columns) {
-        ReadOptions options = ReadOptions.LATEST.withAt(at);
+    private static ReadOptions optionsFor(ReadOptions options, List<Column> columns) {
         return columns.isEmpty()
                 ? options.withAddresses()
                 : options.withColumns(columns.stream().map(Column::name).toList());

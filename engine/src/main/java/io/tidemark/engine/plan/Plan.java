@@ -2,6 +2,7 @@ package io.tidemark.engine.plan;
 
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Matches;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
@@ -63,10 +64,11 @@ public final class Plan {
     }
 
     /** Gives these columns of each live row, with its address. The rows must be {@linkplain #countedRows counted}. */
-    public void forEachRow(List<Column> columns, ObjLongConsumer<Object[]> consumer) {
+    public void forEachRow(List<Column> columns, ReadOptions options, ObjLongConsumer<Object[]> consumer) {
         MatchingRows.forEach(
                 new RowFiles.Request(
                         planner.reader(), planner.state(), planner.at(), Objects.requireNonNull(selection), columns),
+                options,
                 consumer);
     }
 

@@ -1,10 +1,9 @@
 package io.tidemark.engine.plan;
 
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.ReadWorkers;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -13,12 +12,13 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Reads the range of each column's values from the footers of files, which it is given by id. */
-public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns) implements Task<ReadBounds.Bounds> {
+public record ReadBounds(Map<Long, ParquetSource> files, List<Column> columns)
+        implements StorageTask<ReadBounds.Bounds> {
     /** By file id and column id. A file that could not be read is left out. */
     public record Bounds(Map<Long, Map<Integer, KeyRange>> ofFiles) {}
 
     @Override
-    public Bounds run(NodeContext node) {
+    public Bounds run(Storage node) {
         Map<Long, Map<Integer, KeyRange>> bounds = new TreeMap<>();
         node.scheduler()
                 .map(

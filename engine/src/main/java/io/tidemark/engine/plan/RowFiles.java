@@ -6,6 +6,7 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.lookup.MatchFinder;
 import io.tidemark.engine.lookup.Probe;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
@@ -133,7 +134,7 @@ public final class RowFiles {
 
     private <G> Map<G, List<Object[]>> collect(Request request, LongFunction<G> groupOf, AtomicLong held) {
         Map<G, List<Object[]>> groups = new LinkedHashMap<>();
-        MatchingRows.forEach(request, (row, address) -> {
+        MatchingRows.forEach(request, ReadOptions.LATEST, (row, address) -> {
             hold(row, held);
             groups.computeIfAbsent(groupOf.apply(Address.fileId(address)), _ -> new ArrayList<>())
                     .add(row);

@@ -18,7 +18,8 @@ import java.util.Set;
 
 /** Expires instants for a repair, but never the one that holds the only sound copy of a compaction's rows. */
 record EarlyExpiry(Term term) {
-    void toLastEvent() {
+    /** @param proof of the lost deletes, without which no earlier instant can be read */
+    void toLastEvent(LossInquiry.Proof proof) {
         NavigableMap<Long, Event> events = term.confirmedState().history();
         if (!events.isEmpty()) {
             requireSoundOutputs(events.lastKey(), Set.of());

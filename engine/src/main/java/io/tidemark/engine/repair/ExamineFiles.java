@@ -1,10 +1,9 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.Examination;
 import io.tidemark.format.schema.Column;
@@ -18,13 +17,13 @@ import java.util.Objects;
  *
  * @param decoded if not empty, a file counts as the same only if these columns of its live rows can be read too
  */
-public record ExamineFiles(List<DataFile> files, List<Column> decoded) implements Task<ExamineFiles.Findings> {
+public record ExamineFiles(List<DataFile> files, List<Column> decoded) implements StorageTask<ExamineFiles.Findings> {
     private static final int PARALLEL_FILES = 4;
 
     public record Findings(List<Examination> byFile) {}
 
     @Override
-    public Findings run(NodeContext node) {
+    public Findings run(Storage node) {
         return new Findings(node.scheduler().map(files, PARALLEL_FILES, file -> examine(node, file)));
     }
 

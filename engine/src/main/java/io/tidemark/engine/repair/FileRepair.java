@@ -15,6 +15,7 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,9 @@ public record FileRepair(Term term) {
                 .accept(doubtful, List.of(), trusted, Effort.REQUESTED).stream()
                         .map(rewritten::review)
                         .toList();
+        explainAbsent(left.stream()
+                .map(Examiner.Finding::file)
+                .filter(file -> !present.containsKey(file.source().location())));
         // Settling would turn the tail's keys into deletes by position, so files that can do without it go first.
         if (!stillUnproven(left).isEmpty()) {
             whileSettled.accept(List.of(), () -> indexAfresh(left));
@@ -92,6 +96,17 @@ public record FileRepair(Term term) {
                                         .locations()
                                         .contains(finding.file().source().location())));
         new EarlyExpiry(term).requireSoundFirstOutput();
+    }
+
+    /** A source may delete the files that it has removed. The expiry of the one removed last takes the others along. */
+    private void explainAbsent(Stream<DataFile> absent) {
+        absent.filter(DataFile::removed)
+                .sorted(Comparator.comparingLong(DataFile::removedAt).reversed())
+                .forEachOrdered(file -> {
+                    if (term.state().retains(file.id())) {
+                        term.lostFiles().explain(file.source().location());
+                    }
+                });
     }
 
     /** Rot can fail even a look at a file. That one counts as absent, and so is examined. */

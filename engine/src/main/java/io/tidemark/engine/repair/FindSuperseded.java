@@ -1,12 +1,13 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Liveness;
 import io.tidemark.engine.liveness.LoggedDeletes;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 @Since(3)
 public record FindSuperseded(
         List<Column> keyColumns, List<DatedFile> harmed, List<DatedFile> later, LoggedDeletes log, Output output)
-        implements WritingTask<FindSuperseded.Done> {
+        implements StorageTask<FindSuperseded.Done>, WritingTask<FindSuperseded.Done> {
     static final int ROWS_PER_PASS = 1 << 20;
 
     /** @param folded by file id, how many of the rows that were found must have been in its vector */
@@ -42,7 +43,7 @@ public record FindSuperseded(
     private record Found(DatedFile dated, DeletionVector known, BitSet dead, BitSet folded) {}
 
     @Override
-    public Done run(NodeContext node) {
+    public Done run(Storage node) {
         Readers readers = Readers.of(node);
         List<Found> found = harmed.stream()
                 .map(dated -> new Found(dated, knownDeletes(readers, dated), new BitSet(), new BitSet()))

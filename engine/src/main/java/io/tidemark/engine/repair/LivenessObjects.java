@@ -1,7 +1,7 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
@@ -47,7 +47,7 @@ record LivenessObjects(TableState state) {
     }
 
     /** Reads them all on this node. */
-    List<DamagedObjectException> damaged(NodeContext node, ReadFaults faults) {
+    List<DamagedObjectException> damaged(Storage node, ReadFaults faults) {
         return node
                 .scheduler()
                 .map(

@@ -74,12 +74,12 @@ public record LivenessRepair(Term term) {
         try {
             new RoundsWithout(term, lost).run();
         } finally {
-            markRevival();
+            markRevival(proof);
         }
     }
 
     /** An empty commit shows in the history, and tells Iceberg readers that the rows have changed. */
-    private void markRevival() {
+    private void markRevival(LossInquiry.Proof proof) {
         term.lostFiles().noteRevival();
         term.record(new Committed(
                 new Ledger.Claim("gave-up-deletes-" + term.scheduler().uniqueName(), List.of(), List.of()),
@@ -87,7 +87,7 @@ public record LivenessRepair(Term term) {
                 false,
                 Map.of(),
                 new SnapshotTerms(0, Map.of("operation", "overwrite"), null)));
-        new EarlyExpiry(term).toLastEvent();
+        new EarlyExpiry(term).toLastEvent(proof);
     }
 
     /** Cleanup may have taken an object rightly meanwhile. */

@@ -96,7 +96,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
             if (vectors.isEmpty() && !atAnyCost && !onlyHistoryNeedsThem) {
                 return;
             }
-            new EarlyExpiry(term).toLastEvent();
+            new EarlyExpiry(term).toLastEvent(lost);
             job.await(job.record(new VectorsGrown(job.pin(), 0, List.of(), vectors)));
             if (atAnyCost) {
                 dropShards(job);

@@ -2,9 +2,9 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
@@ -26,13 +26,14 @@ import org.slf4j.LoggerFactory;
  * no digest come only from {@link FilesSummed#LEVEL_OF_ONE_PASS} on.
  */
 @Since(FilesSummed.FEATURE_LEVEL)
-public record SumFiles(List<DataFile> files, Output output) implements WritingTask<SumFiles.Summed> {
+public record SumFiles(List<DataFile> files, Output output)
+        implements StorageTask<SumFiles.Summed>, WritingTask<SumFiles.Summed> {
     private static final Logger LOG = LoggerFactory.getLogger(SumFiles.class);
 
     public record Summed(Map<Long, FilesSummed.Sums> byFile, List<Slice> written) {}
 
     @Override
-    public Summed run(NodeContext node) {
+    public Summed run(Storage node) {
         Map<Long, FilesSummed.Sums> byFile = new TreeMap<>();
         List<Slice> written = new ArrayList<>();
         for (DataFile file : files) {

@@ -2,10 +2,10 @@ package io.tidemark.engine.settling;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.CacheKey;
-import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.HashFilter;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 @JsonTypeName("SiftFiles")
 public record ScanUnindexedKeys(
         List<Column> keyColumns, List<DataFile> files, ShuffledRows writes, long keys, int ranges, Output output)
-        implements WritingTask<ShuffledRows> {
+        implements StorageTask<ShuffledRows>, WritingTask<ShuffledRows> {
     private static final int PARALLEL_READS = 8;
     private static final int MOST_ROWS_HELD = 1 << 19;
 
@@ -37,7 +37,7 @@ public record ScanUnindexedKeys(
     private record FilterKey(Slice origin) implements CacheKey {}
 
     @Override
-    public ShuffledRows run(NodeContext node) {
+    public ShuffledRows run(Storage node) {
         return node.cache()
                 .forJobs()
                 .with(new FilterKey(writes.objects().getFirst().getFirst()), () -> filter(node), filter -> {

@@ -2,10 +2,11 @@ package io.tidemark.engine.settling;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.task.Output;
+import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
@@ -25,7 +26,8 @@ import java.util.stream.Stream;
  * in one part only the last goes on, so a hot key cannot overfill its range.
  */
 @JsonTypeName("DealKeys")
-public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) implements WritingTask<ShuffleKeys.Done> {
+public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output)
+        implements StorageTask<ShuffleKeys.Done>, WritingTask<ShuffleKeys.Done> {
     private static final int PARALLEL_READS = 32;
 
     /** Some keys of the window's part with this number. */
@@ -34,7 +36,7 @@ public record ShuffleKeys(List<Stretch> stretches, int ranges, Output output) im
     record Done(ShuffledRows writes, @JsonProperty("deaths") List<DeleteLogShard> deletes) {}
 
     @Override
-    public Done run(NodeContext node) {
+    public Done run(Storage node) {
         KeySetReader keySets = Readers.of(node).keySets();
         DigestRows writes = DigestRows.join(
                         node.scheduler().map(stretches, PARALLEL_READS, stretch -> read(stretch, keySets)))

@@ -1,12 +1,12 @@
 package io.tidemark.engine.verify;
 
-import io.tidemark.engine.NodeContext;
-import io.tidemark.engine.task.Task;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.task.StorageTask;
 
 /** Does a part of a verification. */
-public record TakeSurvey<R>(Survey<R> survey) implements Task<R> {
+public record TakeSurvey<R>(Survey<R> survey) implements StorageTask<R> {
     @Override
-    public R run(NodeContext node) {
+    public R run(Storage node) {
         return survey.take(node);
     }
 

@@ -27,6 +27,9 @@ final class ArrowDurations {
     /** Stands before a message's length, except in Arrow's earliest releases. */
     private static final int CONTINUATION = -1;
 
+    /** A note's fields can share their children, so that a few hundred bytes make a tree with no practical end. */
+    private static final int MOST_FIELDS_PER_ELEMENT = 16;
+
     private ArrowDurations() {}
 
     /** By the field's path in lower case, such as {@code legs.element.took}. */
@@ -41,8 +44,9 @@ final class ArrowDurations {
             if (note.getKey().equals(NOTE) && note.isSetValue()) {
                 try {
                     Schema schema = schemaIn(note.getValue());
+                    int[] fieldsLeft = {MOST_FIELDS_PER_ELEMENT * metadata.getSchemaSize()};
                     for (int i = 0; i < schema.fieldsLength(); i++) {
-                        collect(schema.fields(i), schema.fields(i).name(), 0, of, units);
+                        collect(schema.fields(i), schema.fields(i).name(), 0, fieldsLeft, of, units);
                     }
                 } catch (RuntimeException unusable) {
                     // The numbers are then all that any reader has.
@@ -68,7 +72,15 @@ final class ArrowDurations {
     }
 
     private static void collect(
-            Field field, String path, int depth, Function<Field, @Nullable String> of, Map<String, String> units) {
+            Field field,
+            String path,
+            int depth,
+            int[] fieldsLeft,
+            Function<Field, @Nullable String> of,
+            Map<String, String> units) {
+        if (fieldsLeft[0]-- <= 0) {
+            throw new IllegalArgumentException("The note has far more fields than the file");
+        }
         String said = of.apply(field);
         if (said != null) {
             units.put(path.toLowerCase(Locale.ROOT), said);
@@ -76,7 +88,7 @@ final class ArrowDurations {
         for (int i = 0; i < field.childrenLength() && depth <= 2 * Types.MAX_NESTING; i++) {
             Field child = field.children(i);
             String name = field.typeType() == Type.Struct_ ? child.name() : "element";
-            collect(child, path + "." + name, depth + 1, of, units);
+            collect(child, path + "." + name, depth + 1, fieldsLeft, of, units);
         }
     }
 }

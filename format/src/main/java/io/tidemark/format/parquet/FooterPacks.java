@@ -1,7 +1,9 @@
 package io.tidemark.format.parquet;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -14,6 +16,7 @@ import io.tidemark.store.OwnObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,6 +53,7 @@ public final class FooterPacks {
     private static final Envelope ENVELOPE = new Envelope("TMFP", 1);
     private static final Duration LIFE = Duration.ofDays(1);
     private static final int LONGEST_ENTRY_BYTES = 64 << 10;
+    private static final int MOST_PACK_BYTES = FILES_PER_PACK * (KeyDigest.BYTES + Integer.BYTES + LONGEST_ENTRY_BYTES);
     private static final int PARALLEL_COPIES = 64;
 
     /** A pack that a listing shows. */
@@ -148,7 +153,11 @@ public final class FooterPacks {
             byte[] essence = pack.get(identityOf(file));
             if (essence != null) {
                 Trailer trailer = new Trailer(file.location(), file.size() - file.footerLength(), essence);
-                return Optional.of(Footer.of(trailer, trailer.decode()));
+                try {
+                    return Optional.of(Footer.of(trailer, trailer.decode()));
+                } catch (DamagedObjectException e) {
+                    LOG.debug("A footer is read again: {}", e.getMessage());
+                }
             }
         }
         return Optional.empty();
@@ -159,18 +168,19 @@ public final class FooterPacks {
         try {
             ByteBuffer body = ENVELOPE.open(store.get(location), location);
             byte[] frame = take(body, body.remaining());
-            ByteBuffer all = ByteBuffer.wrap(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame)));
+            int size = (int) Objects.checkIndex(Zstd.getFrameContentSize(frame), MOST_PACK_BYTES + 1);
+            ByteBuffer all = ByteBuffer.wrap(Zstd.decompress(frame, size));
             while (all.hasRemaining()) {
                 entries.put(HexFormat.of().formatHex(take(all, KeyDigest.BYTES)), take(all, all.getInt()));
             }
-        } catch (TidemarkException e) {
+        } catch (TidemarkException | ZstdException | IndexOutOfBoundsException | BufferUnderflowException e) {
             LOG.debug("Some footers are read again: {}", e.getMessage());
         }
         return entries;
     }
 
     private static byte[] take(ByteBuffer source, int length) {
-        byte[] bytes = new byte[length];
+        byte[] bytes = new byte[Objects.checkIndex(length, source.remaining() + 1)];
         source.get(bytes);
         return bytes;
     }

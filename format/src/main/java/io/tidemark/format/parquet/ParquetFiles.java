@@ -309,7 +309,7 @@ public final class ParquetFiles {
         FileMap map = sought.get().orElse(null);
         if (map != null) {
             Projection projection = new Projection(source.location(), footer, source.binding(), columns);
-            if (map.serves(projection, footer.schema().leaves().size())) {
+            if (map.serves(projection, footer)) {
                 // The map's checksums stand in for the sums of blocks.
                 OpenFile file =
                         new OpenFile(stored(source), source.size(), source, footer, FileEnd.NONE, scheduler, cache);

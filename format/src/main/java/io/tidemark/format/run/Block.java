@@ -34,6 +34,8 @@ abstract sealed class Block permits HashBlock, SortedBlock {
 
     abstract long keyHash(int entry);
 
+    abstract Cut cutAt(int entry);
+
     /** Removes the entries whose ordinal is negative. */
     abstract void removeDropped();
 

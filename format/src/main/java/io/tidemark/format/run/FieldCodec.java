@@ -110,7 +110,7 @@ final class FieldCodec {
 
     /** Reads the keys from {@link #firstKey} to {@link #endKey}, which include all with the prefix. Returns their bytes, for {@link #join}. */
     int read(byte[] source, int start, long[] rows, int keys, byte[] prefix) {
-        int fields = (int) Bits.getLong(source, start) & 0xFFFF;
+        int fields = Objects.checkIndex((int) Bits.getLong(source, start) & 0xFFFF, source.length - start);
         while (decoded.size() < fields) {
             decoded.add(new FieldValues());
         }

@@ -73,6 +73,11 @@ final class HashBlock extends Block {
     }
 
     @Override
+    Cut cutAt(int entry) {
+        return HashCuts.cut(hashes[entry], ordinals[entry]);
+    }
+
+    @Override
     void removeDropped() {
         int kept = 0;
         for (int i = 0; i < size; i++) {

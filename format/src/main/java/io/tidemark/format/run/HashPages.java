@@ -4,6 +4,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.format.key.KeyHash;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +30,7 @@ final class HashPages {
     private final int[] starts;
     private final int[] checksums;
 
-    /** {@code bytes} are the checked blocks from one up to another. */
+    /** {@code bytes} are the checked blocks from one up to another. Throws {@link IndexOutOfBoundsException} if one is malformed. */
     HashPages(byte[] bytes, Directory directory, int fromBlock, int toBlock) {
         int pageEntries = GROUPS_PER_PAGE * Bits.GROUP;
         int pages = IntStream.range(fromBlock, toBlock)
@@ -49,6 +50,7 @@ final class HashPages {
                     at = endOfGroup(bytes, at, Math.min(rest, Bits.GROUP));
                 }
             }
+            Objects.checkFromToIndex(0, at, directory.start(block + 1) - directory.start(fromBlock));
         }
         starts[pages] = directory.start(toBlock) - directory.start(fromBlock);
         checksums = new int[pages];

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.JobCosts;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -152,7 +153,12 @@ public record HashProbe(ObjectStore store, Scheduler scheduler, ReadCache cache,
         byte[] bytes = blocks.shard().inMemory()
                 ? Arrays.copyOfRange(chunk.bytes(), directory.start(blocks.from()), directory.start(blocks.to()))
                 : chunk.bytes();
-        HashPages pages = new HashPages(bytes, directory, blocks.from(), blocks.to());
+        HashPages pages;
+        try {
+            pages = new HashPages(bytes, directory, blocks.from(), blocks.to());
+        } catch (IndexOutOfBoundsException e) {
+            throw new DamagedObjectException(blocks.slice().location(), "one of its blocks is malformed", e);
+        }
         try {
             pages.find(
                     hashes,

@@ -1,5 +1,6 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -15,12 +16,15 @@ final class MergeCursor {
     /** The directory's, the decoded block's and the sorter's. */
     private static final int COPIES_OF_A_FLOOR = 4;
 
+    private static final int DECODED_BYTES_PER_ENTRY = 28;
+
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final ShardReader shard;
     private final Renumbering renumbering;
     private final @Nullable RowMask leftOut;
     private final Cut from;
+    private final int startBlock;
     private final int endBlock;
     private final Block block;
 
@@ -48,7 +52,8 @@ final class MergeCursor {
         this.from = from;
         this.block = block;
         BlockRange blocks = BlockRange.of(shard.directory(), renumbering, from, to);
-        this.nextBlock = blocks.from();
+        this.startBlock = blocks.from();
+        this.nextBlock = startBlock;
         this.endBlock = blocks.to();
         this.shard = shard.narrowed(nextBlock, endBlock);
     }
@@ -64,6 +69,14 @@ final class MergeCursor {
                 * IntStream.range(nextBlock, endBlock)
                         .mapToLong(i -> shard.directory().floor(i).key().length)
                         .sum();
+    }
+
+    /** About what it holds however little it reads at a time. */
+    long leastBytes() {
+        return nextBlock >= endBlock
+                ? 0
+                : (long) DECODED_BYTES_PER_ENTRY * shard.directory().entries(nextBlock)
+                        + (shard.inMemory() ? shard.bytesOf(nextBlock, endBlock) : 0);
     }
 
     /** Takes its memory. Returns the read of the first chunk, which others may do for it before {@link #start}. */
@@ -122,6 +135,23 @@ final class MergeCursor {
                 return;
             }
             decodeNextBlock();
+        }
+    }
+
+    /** Reads the blocks that it has passed again, and throws unless their entries ascend. */
+    void requireOrder() {
+        Block again = block.sibling();
+        Cut last = Cut.START;
+        for (int index = startBlock; index < nextBlock; index++) {
+            shard.decode(shard.read(store, index, index + 1), index, again, Cut.START, null);
+            for (int entry = 0; entry < again.size; entry++) {
+                Cut next = again.cutAt(entry);
+                if (next.compareTo(last) < 0) {
+                    throw new DamagedObjectException(
+                            shard.slice().location(), "the entries of block " + index + " are out of order");
+                }
+                last = next;
+            }
         }
     }
 

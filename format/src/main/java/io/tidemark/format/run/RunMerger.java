@@ -1,6 +1,8 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Allowance;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.HeapRoom;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunMerger {
     private static final int PARALLEL_READS = 16;
     private static final int LEAST_SHARE_OF_READ_BYTES = 4;
+    private static final int LEAST_READ_BYTES = 4 << 20;
     private static final int MIN_WINDOW_BLOCKS = 8;
     private static final int INPUTS_PER_WINDOW_BLOCK = 8;
     /** A merge of clippings has so many inputs that it pays to hold all of each. */
@@ -99,21 +102,38 @@ public final class RunMerger {
             IntFunction<Input> open,
             int mostReadBytes,
             Supplier<String> newLocation) {
-        try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL)) {
+        try (ShardWriter writer = new ShardWriter(store, scheduler, newLocation, layout, limits, RunUse.FINAL);
+                Heap.Claim memory = scheduler.heap().claim(HeapAccount.MERGES)) {
             Workspace workspace = Workspace.take(layout, limits, writer);
             List<MergeCursor> cursors = cursors(layout, from, to, workspace.blocks(inputs), open);
-            MergeBuffer buffer = new MergeBuffer(
-                    cursors.stream().mapToLong(MergeCursor::wantedBytes).sum(), readBudget(inputs, mostReadBytes));
+            MergeBuffer buffer = bufferFor(cursors, readBudget(inputs, mostReadBytes), memory);
             prefetch.fill(cursors.stream()
                     .flatMap(cursor -> cursor.prepare(buffer).stream())
                     .toList());
-            moveWindows(readEach(inputs, number -> cursors.get(number).start()), to, workspace);
-            cursors.forEach(MergeCursor::end);
-            buffer.giveBack();
-            workspace.finish();
+            try {
+                moveWindows(readEach(inputs, number -> cursors.get(number).start()), to, workspace);
+                cursors.forEach(MergeCursor::end);
+                buffer.giveBack();
+                workspace.finish();
+            } catch (IndexOutOfBoundsException overflow) {
+                // Entries out of order can outgrow the encoder's buffer. To look for them beforehand would slow every
+                // merge.
+                cursors.forEach(MergeCursor::requireOrder);
+                throw overflow;
+            }
             writer.endShard();
             return writer.shards();
         }
+    }
+
+    /** With less room than it wants, a merge reads its inputs in more turns. */
+    private static MergeBuffer bufferFor(List<MergeCursor> cursors, int budget, Heap.Claim memory) {
+        long wanted = cursors.stream().mapToLong(MergeCursor::wantedBytes).sum();
+        long least = cursors.stream().mapToLong(MergeCursor::leastBytes).sum();
+        long ample = Math.min(wanted, budget);
+        memory.set(least + Math.min(ample, LEAST_READ_BYTES));
+        long granted = memory.raiseTowards(least + ample) - least;
+        return new MergeBuffer(wanted, granted < ample ? (int) granted : budget);
     }
 
     /** More than the least only where that spares costly requests. */

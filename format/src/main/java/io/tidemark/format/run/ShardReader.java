@@ -29,6 +29,12 @@ public final class ShardReader {
         this.whole = allBytes == null ? null : checked(new Chunk(allBytes, 0, 0, directory.blocks()));
     }
 
+    private ShardReader(ShardReader all, Chunk checkedPart) {
+        this.slice = all.slice;
+        this.directory = all.directory;
+        this.whole = checkedPart;
+    }
+
     /** Checks a shard's bytes, which are those of {@code slice}, and describes it from them alone. */
     public static Shard describe(byte[] bytes, Slice slice) {
         return ShardRecords.of(ofBytes(bytes, slice).directory, slice.location(), slice.offset());
@@ -112,7 +118,16 @@ public final class ShardReader {
 
     /** A reader of only the blocks from one up to another, for those who hold many at once. */
     ShardReader narrowed(int from, int to) {
-        return whole != null ? this : new ShardReader(slice, directory.narrowed(from, to), null);
+        if (whole == null) {
+            return new ShardReader(slice, directory.narrowed(from, to), null);
+        }
+        // The cache may go on holding all of it, so only a small part is worth a copy.
+        if (to - from > directory.blocks() / 2) {
+            return this;
+        }
+        int start = directory.start(from);
+        byte[] part = Arrays.copyOfRange(whole.bytes(), start, directory.start(Math.max(from, to)));
+        return new ShardReader(this, new Chunk(part, start, from, to));
     }
 
     ShardReader withBlocks(ObjectStore store, Scheduler scheduler) {

@@ -180,8 +180,18 @@ final class SortedBlock extends Block {
 
     @Override
     long keyHash(int entry) {
-        int key = Search.first(0, keys, candidate -> firstEntries[candidate + 1] > entry);
+        int key = keyOf(entry);
         return KeyHash.of(keyBytes, keyOffsets[key], keyOffsets[key + 1]);
+    }
+
+    @Override
+    Cut cutAt(int entry) {
+        int key = keyOf(entry);
+        return new Cut(Arrays.copyOfRange(keyBytes, keyOffsets[key], keyOffsets[key + 1]), ordinals[entry]);
+    }
+
+    private int keyOf(int entry) {
+        return Search.first(0, keys, candidate -> firstEntries[candidate + 1] > entry);
     }
 
     @Override

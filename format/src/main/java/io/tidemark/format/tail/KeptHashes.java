@@ -1,6 +1,8 @@
 package io.tidemark.format.tail;
 
 import io.tidemark.core.FifoMap;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.part.KeysRef;
 import java.util.Arrays;
@@ -9,8 +11,8 @@ import java.util.Objects;
 
 /** The hashes of the last key sets that a sequencer has read or written for a commit, and its parts that are about to commit. */
 public final class KeptHashes implements FreshHashes {
-    /** Several seconds of commits at peak ingest. */
-    private static final long MOST_BYTES = 16 << 20;
+    /** Several seconds of commits at peak ingest, unless the heap is small. */
+    private static final long MOST_BYTES = Math.min(16 << 20, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) / 64);
 
     private static final long MOST_BYTES_EACH = 1 << 20;
     private static final int MOST_KEY_SETS = 1024;

@@ -1,5 +1,6 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.format.key.DigestRows;
 import io.tidemark.format.key.KeyDigest;
@@ -7,12 +8,14 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a {@link DeleteLogShard}. Digests lie apart, since only a reader that meets a doubt needs them.
@@ -50,6 +53,12 @@ final class DeleteLogFormat {
             Head head = new Head(shard, bytes, new long[blocks], new int[2 * blocks]);
             body.asLongBuffer().get(head.firstAddresses);
             body.position(blocks * Long.BYTES).asIntBuffer().get(head.ends);
+            for (int section = 0; section < 2 * blocks; section++) {
+                if (head.ends[section] <= head.start(section)
+                        || head.ends[section] > shard.slice().length()) {
+                    throw head.malformed(null);
+                }
+            }
             // Damage must not be cached, or it would outlast a repair.
             for (int section = 0; section < 2 * blocks && head.holds(section); section++) {
                 head.open(section, head.copyOf(section));
@@ -79,13 +88,29 @@ final class DeleteLogFormat {
         }
 
         void visit(int block, ByteBuffer body, Visitor visitor) {
-            long base = Varints.read(body);
-            long address = firstAddresses[block];
-            for (int doubts = 0; body.hasRemaining(); ) {
-                address += Varints.read(body);
-                long age = Varints.read(body);
-                visitor.visit(address, base + (age >>> 1), (age & 1) == 0 ? -1 : doubts++);
+            try {
+                long base = Varints.read(body);
+                long address = firstAddresses[block];
+                for (int doubts = 0; body.hasRemaining(); ) {
+                    address += Varints.read(body);
+                    long age = Varints.read(body);
+                    visitor.visit(address, base + (age >>> 1), (age & 1) == 0 ? -1 : doubts++);
+                }
+            } catch (BufferUnderflowException e) {
+                throw malformed(e);
             }
+        }
+
+        KeyDigest digest(ByteBuffer digests, int doubt) {
+            int at = doubt * KeyDigest.BYTES;
+            if (at + KeyDigest.BYTES > digests.limit()) {
+                throw malformed(null);
+            }
+            return new KeyDigest(digests.getLong(at), digests.getLong(at + Long.BYTES));
+        }
+
+        private DamagedObjectException malformed(@Nullable Throwable cause) {
+            return new DamagedObjectException(shard.slice().location(), "its deletes are malformed", cause);
         }
 
         private int start(int section) {
@@ -126,11 +151,6 @@ final class DeleteLogFormat {
                 .boxed()
                 .toList();
         return new DeleteLogShard(new Slice(location, 0, all.capacity()), headLength, deletes.size(), samples);
-    }
-
-    static KeyDigest digest(ByteBuffer digests, int doubt) {
-        return new KeyDigest(
-                digests.getLong(doubt * KeyDigest.BYTES), digests.getLong(doubt * KeyDigest.BYTES + Long.BYTES));
     }
 
     private static byte[] sealBlock(DigestRows deletes, int from, int to) {

@@ -204,7 +204,7 @@ public final class DeleteLogReader {
             found.add(
                     doubt.address(),
                     doubt.instant(),
-                    DeleteLogFormat.digest(digests.get(doubt.section()), doubt.place()));
+                    doubted.get(doubt.section()).head().digest(digests.get(doubt.section()), doubt.place()));
         }
         return found;
     }

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What importing, indexing and fetching cost on the given files of the benchmark's table. docs/parquet.md runs it. */
+/** What importing, indexing and fetching cost on the given files of the benchmark's table. docs/performance/build.md runs it. */
 public final class FileBenchmark {
     private static final int CACHE_BYTES = 256 << 20;
 

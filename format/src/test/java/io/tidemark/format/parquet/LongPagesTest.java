@@ -105,6 +105,21 @@ class LongPagesTest {
     }
 
     @Test
+    void onlyAPageOfIdsDecodesTheDictionary() throws IOException {
+        // The empty texts make the dictionary worth its while, until it is full.
+        write(
+                options -> options.withDictionaryEncoding(true)
+                        .withPageWriteChecksumEnabled(true)
+                        .withPageRowCountLimit(100),
+                row -> row < 100 ? 0 : VALUE_BYTES,
+                true);
+        flippedByte = 10_000;
+
+        costOfText(openCold(), ROWS - 1);
+        assertThatThrownBy(() -> costOfText(openCold(), 0)).hasMessageContaining("does not match its checksum");
+    }
+
+    @Test
     void aChunkWithNoOffsetIndexIsCrossedByItsHeaders() throws IOException {
         write(options -> options.withPageSize(400_000), row -> VALUE_BYTES, false);
 

@@ -14,7 +14,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Prints the work done in a second of the process's CPU time, in memory. docs/parquet.md has the command. */
+/** Prints the work done in a second of the process's CPU time, in memory. docs/performance/build.md has the command. */
 public final class ParquetBenchmark {
     private static final int RUNS = 7;
     private static final long RUN_NANOS = 400_000_000;

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Files from many writers, out of the apache/parquet-testing repository. */
+/** Files from many writers, out of the apache/parquet-testing repository, or those in the folder {@code -Dfuzz.files}. */
 class SharedFilesTest {
-    private static final Path FOLDER = Path.of("../../shared/parquet-files");
+    private static final Path FOLDER = Path.of(System.getProperty("fuzz.files", "../../shared/parquet-files"));
 
     static List<Path> sharedFiles() throws IOException {
         assumeTrue(Files.isDirectory(FOLDER), "shared/parquet-files is not beside the repository");

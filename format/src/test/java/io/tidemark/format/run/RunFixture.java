@@ -36,6 +36,7 @@ final class RunFixture implements AutoCloseable {
     final CountingStore counted = new CountingStore(store);
     private final KeptPieces kept;
     private final SystemScheduler scheduler = new SystemScheduler();
+    private final Heap heap;
     private final Layout layout;
     private final RunLimits limits;
     private final ExternalSort sort;
@@ -52,13 +53,14 @@ final class RunFixture implements AutoCloseable {
 
     RunFixture(Layout layout, RunLimits limits, long keptPieceBytes, Heap heap) {
         this.kept = new KeptPieces(counted, keptPieceBytes);
+        this.heap = heap;
         this.layout = layout;
         this.limits = limits;
-        this.sort = new ExternalSort(kept, new SeededScheduler(scheduler, new Random(0)), limits, heap);
+        this.sort = new ExternalSort(kept, new SeededScheduler(scheduler, new Random(0), heap), limits, heap);
     }
 
     /** A piece's samples fall at random, and with them the ends of a merge's ranges. */
-    private record SeededScheduler(Scheduler real, RandomGenerator random) implements Scheduler {
+    private record SeededScheduler(Scheduler real, RandomGenerator random, Heap heap) implements Scheduler {
         @Override
         public long nowMillis() {
             return real.nowMillis();
@@ -145,7 +147,12 @@ final class RunFixture implements AutoCloseable {
     }
 
     List<List<Shard>> mergeRanges(List<Run> runs, int ranges) {
-        RunMerger merger = new RunMerger(kept, Prefetch.NONE, scheduler, new ReadCache(scheduler, 1 << 20), limits);
+        RunMerger merger = new RunMerger(
+                kept,
+                Prefetch.NONE,
+                new SeededScheduler(scheduler, scheduler.random(), heap),
+                new ReadCache(scheduler, 1 << 20),
+                limits);
         return MergePlan.ranges(runs, MergePlan.cuts(layout, runs, ranges)).stream()
                 .map(range -> merger.merge(layout, range, this::newLocation))
                 .toList();

@@ -11,6 +11,7 @@ import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchIcebergTableException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.thrift.TApplicationException;
 import org.apache.thrift.TException;
@@ -50,7 +51,7 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
         }
         String location = reply.get(PARAMETERS + "metadata_location");
         if (location == null || !"iceberg".equalsIgnoreCase(reply.get(PARAMETERS + "table_type"))) {
-            throw ErrorCode.INVALID.error("Cannot follow " + table + ": it is not an Iceberg table");
+            throw new NoSuchIcebergTableException("%s", table);
         }
         return last != null && location.equals(last.metadataFileLocation())
                 ? last

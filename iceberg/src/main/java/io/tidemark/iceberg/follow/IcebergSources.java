@@ -39,6 +39,7 @@ import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchIcebergTableException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
@@ -235,6 +236,8 @@ public final class IcebergSources implements Sources, AutoCloseable {
                 throw new IllegalStateException("no answer in " + LONGEST_LOOK.toSeconds() + " s");
             }
             return requireKnownVersion(name, scheduler.await(loading));
+        } catch (NoSuchIcebergTableException e) {
+            throw ErrorCode.INVALID.error("Cannot follow " + name + ": it is not an Iceberg table", e);
         } catch (NoSuchTableException | NoSuchNamespaceException e) {
             throw ErrorCode.NOT_FOUND.error("Catalog '" + name.catalog() + "' has no table " + name.table(), e);
         } catch (RuntimeException e) {

@@ -45,7 +45,19 @@ final class NamedPlace extends ForwardingStore {
     private static final Duration LONGEST_USE = Duration.ofMinutes(10);
     private static final Duration SHORTEST_USE = Duration.ofSeconds(1);
 
-    private record Access(Map<String, String> config, long sinceNanos) {}
+    /** @param configs by the prefix that each is for, of which one is empty */
+    private record Access(Map<String, Map<String, String>> configs, long sinceNanos) {
+        String prefixOf(String location) {
+            return configs.keySet().stream()
+                    .filter(location::startsWith)
+                    .max(Comparator.comparingInt(String::length))
+                    .orElseThrow();
+        }
+
+        Map<String, String> configOf(String location) {
+            return Objects.requireNonNull(configs.get(prefixOf(location)));
+        }
+    }
 
     /** Iceberg's client hands a table's configuration only to its file access. This one reads nothing. */
     private static final class Handed extends InMemoryFileIO implements SupportsStorageCredentials {
@@ -130,7 +142,7 @@ final class NamedPlace extends ForwardingStore {
         try {
             return request.get();
         } catch (TidemarkException e) {
-            if (e instanceof MissingObjectException || renewals.next().config.equals(used.config)) {
+            if (e instanceof MissingObjectException || renewals.next().configs.equals(used.configs)) {
                 throw e;
             }
             return request.get();
@@ -139,24 +151,26 @@ final class NamedPlace extends ForwardingStore {
 
     @Override
     protected ObjectStore holder(String location) {
-        Map<String, String> config = Objects.requireNonNull(access).config;
+        Access current = Objects.requireNonNull(access);
+        String prefix = current.prefixOf(location);
+        Map<String, String> config = current.configOf(prefix);
         String endpoint = config.get("s3.endpoint");
         String region = config.getOrDefault("client.region", config.get("s3.region"));
         return !config.containsKey(KEY)
                 ? inner
                 : clients.computeIfAbsent(
-                        Arrays.asList(endpoint, region),
+                        Arrays.asList(prefix, endpoint, region),
                         _ -> new S3Store(
                                 new S3Address(
                                         Locations.bucketOf(place), "", endpoint == null ? null : URI.create(endpoint)),
                                 client -> {
-                                    client.credentialsProvider(this::credentials);
+                                    client.credentialsProvider(() -> credentials(prefix));
                                     Optional.ofNullable(region).map(Region::of).ifPresent(client::region);
                                 }));
     }
 
-    private AwsCredentials credentials() {
-        Map<String, String> config = Objects.requireNonNull(access).config;
+    private AwsCredentials credentials(String prefix) {
+        Map<String, String> config = Objects.requireNonNull(access).configOf(prefix);
         String secret = config.get("s3.secret-access-key");
         return config.get("s3.session-token") instanceof String token
                 ? AwsSessionCredentials.create(config.get(KEY), secret, token)
@@ -171,11 +185,14 @@ final class NamedPlace extends ForwardingStore {
         String why = null;
         for (SourceName table : tables) {
             try {
-                if (ask(table) instanceof Map<String, String> config) {
-                    long halfLife = config.get("s3.session-token-expires-at-ms") instanceof String end
-                            ? (Long.parseLong(end) - scheduler.nowMillis()) / 2
-                            : Long.MAX_VALUE;
-                    Access fresh = new Access(config, scheduler.nanoTime());
+                if (ask(table) instanceof Map<String, Map<String, String>> configs) {
+                    long halfLife = configs.values().stream()
+                            .map(config -> config.get("s3.session-token-expires-at-ms"))
+                            .filter(Objects::nonNull)
+                            .mapToLong(end -> (Long.parseLong(end) - scheduler.nowMillis()) / 2)
+                            .min()
+                            .orElse(Long.MAX_VALUE);
+                    Access fresh = new Access(configs, scheduler.nanoTime());
                     renewNanos = fresh.sinceNanos
                             + Duration.ofMillis(Math.clamp(halfLife, SHORTEST_USE.toMillis(), LONGEST_USE.toMillis()))
                                     .toNanos();
@@ -194,7 +211,7 @@ final class NamedPlace extends ForwardingStore {
     }
 
     /** With a client of its own, since the one that polls asks for no credentials and may be told that nothing has changed. */
-    private @Nullable Map<String, String> ask(SourceName table) {
+    private @Nullable Map<String, Map<String, String>> ask(SourceName table) {
         Map<String, String> properties = new HashMap<>(SourceCatalog.DEFAULTS);
         properties.putAll(Objects.requireNonNull(catalogs.get(table.catalog())));
         properties.put("header.X-Iceberg-Access-Delegation", "vended-credentials");
@@ -204,12 +221,13 @@ final class NamedPlace extends ForwardingStore {
                             SessionCatalog.SessionContext.createEmpty(), SourceCatalog.identifierOf(table)))
                     .operations();
             Handed handed = (Handed) loaded.io();
-            Map<String, String> config = new HashMap<>(handed.config);
-            handed.credentials.stream()
-                    .filter(some -> place.startsWith(Locations.withPlainScheme(some.prefix())))
-                    .max(Comparator.comparingInt(some -> some.prefix().length()))
-                    .ifPresent(closest -> config.putAll(closest.config()));
-            return CatalogPlaces.placesOf(loaded.current()).anyMatch(place::startsWith) ? config : null;
+            Map<String, Map<String, String>> configs = new HashMap<>(Map.of("", handed.config));
+            for (StorageCredential vended : handed.credentials) {
+                Map<String, String> config = new HashMap<>(handed.config);
+                config.putAll(vended.config());
+                configs.put(Locations.withPlainScheme(vended.prefix()), config);
+            }
+            return CatalogPlaces.placesOf(loaded.current()).anyMatch(place::startsWith) ? configs : null;
         } finally {
             SourceCatalog.closeQuietly(client);
         }

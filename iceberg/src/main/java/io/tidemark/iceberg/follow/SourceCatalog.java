@@ -14,11 +14,13 @@ import java.util.function.Function;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
@@ -83,6 +85,12 @@ final class SourceCatalog implements AutoCloseable {
                     Locations.asFolder(properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""))
                             + String.join("/", source.levels()));
         }
+        boolean glue = isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_GLUE, CatalogUtil.ICEBERG_CATALOG_GLUE);
+        if (glue && table.namespace().length() > 1) {
+            // Iceberg's client would leave out the levels in the middle, and load another table.
+            throw ErrorCode.INVALID.error(
+                    "Invalid source '" + source.table() + "': write a table in Glue as database.table");
+        }
         Client connected = connect();
         connected.use.readLock().lock();
         try {
@@ -90,6 +98,9 @@ final class SourceCatalog implements AutoCloseable {
             // A client may leave older snapshots to a second request, whose failure belongs here.
             var unused = metadata.snapshots();
             return metadata;
+        } catch (ArrayIndexOutOfBoundsException e) {
+            // If there is no db.history, the client looks for the history of a table "db" that has no database.
+            throw glue && MetadataTableType.from(table.name()) != null ? new NoSuchTableException(e, "%s", table) : e;
         } finally {
             connected.use.readLock().unlock();
         }

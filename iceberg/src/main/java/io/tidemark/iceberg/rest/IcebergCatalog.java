@@ -481,7 +481,7 @@ public final class IcebergCatalog {
         }
         CatalogTable table = tableToPlan(call);
         Reply reply = Reply.of(new ScanPlanner(planning(call)).plan(table, request));
-        return afterRead(call, () -> ScannedSnapshot.ofPlan(table.state(), request), reply);
+        return afterRead(call, () -> ScannedSnapshot.of(table.state(), request), reply);
     }
 
     /** A report is all that shows the scan of a client that plans for itself, and none is sent twice. */
@@ -491,8 +491,7 @@ public final class IcebergCatalog {
             return Reply.NO_CONTENT;
         }
         try {
-            return afterRead(
-                    call, () -> ScannedSnapshot.ofReport(server.table(call.table()), report), Reply.NO_CONTENT);
+            return afterRead(call, () -> ScannedSnapshot.of(server.table(call.table()), report), Reply.NO_CONTENT);
         } catch (TidemarkException e) {
             return afterRead(call, Optional::empty, Reply.NO_CONTENT);
         }

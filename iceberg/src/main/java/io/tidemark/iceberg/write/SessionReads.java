@@ -64,8 +64,8 @@ public final class SessionReads {
     }
 
     /**
-     * A statement may have chosen its snapshot before another loaded a later one. Time travel counts as a read of the
-     * loaded one, or old rows could never be restored.
+     * A statement may have chosen its snapshot before another loaded a later one. Nothing in a scan tells that
+     * from time travel, so only a snapshot from before {@link #since} counts as a read of the loaded one.
      */
     public void noteScan(long scanned, long loadedAt) {
         long instant = scanned < since ? loadedAt : Math.min(scanned, loadedAt);

@@ -169,7 +169,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
     }
 
     private NewPartitions.Taken commitTo(Exchange exchange, Target target, Commit commit) {
-        return partitions(exchange).commit(target.table(), commit, target::execute);
+        return server.writes().during(() -> partitions(exchange).commit(target.table(), commit, target::execute));
     }
 
     private NewPartitions partitions(Exchange exchange) {

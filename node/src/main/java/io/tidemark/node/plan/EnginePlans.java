@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -111,7 +112,7 @@ public record EnginePlans(
             return;
         }
         boolean loose = request.flag("maps_loosely");
-        if (loose) {
+        if (loose && !request.optionalText("name_mapping").equals(Optional.of(""))) {
             filter = filterOf(request, table, MappedFiles.among(table.retainedFiles(FileQuery.ofEachBinding())));
         }
         Long mostRows = request.integer("max_rows", 0)

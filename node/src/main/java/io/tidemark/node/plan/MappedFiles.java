@@ -3,15 +3,13 @@ package io.tidemark.node.plan;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Files with no field ids, on which engines disagree. Unlike Iceberg's readers and ours, Trino finds their columns in any letter
- * case, and rounds their nanoseconds.
+ * Files with no field ids, on which engines disagree. Unlike Iceberg's readers and ours, Trino finds their columns in any letter case.
  */
 record MappedFiles(List<Binding> bindings) {
     static final MappedFiles NONE = new MappedFiles(List.of());
@@ -24,12 +22,7 @@ record MappedFiles(List<Binding> bindings) {
     }
 
     boolean areReadAlike(Column column) {
-        if (bindings.isEmpty()) {
-            return true;
-        }
-        return column.type() != Type.Primitive.TIMESTAMP
-                && column.type() != Type.Primitive.TIMESTAMPTZ
-                && bindings.stream().allMatch(binding -> binds(binding, column.id()))
+        return bindings.stream().allMatch(binding -> binds(binding, column.id()))
                 && Types.children(column.type()).stream().allMatch(this::areReadAlike);
     }
 

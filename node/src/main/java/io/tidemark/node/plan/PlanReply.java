@@ -3,8 +3,11 @@ package io.tidemark.node.plan;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Address;
+import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
@@ -56,7 +59,7 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
                 .put("file_count", plan.candidates().size()));
     }
 
-    /** Returns false, with nothing sent, if the rows are too large or the table has other columns than the engine. */
+    /** Returns false, with nothing sent, if the rows are too large or the engine may read other values. */
     boolean sendRows(List<JsonNode> asked, boolean mapsLoosely) throws IOException {
         MappedFiles mapped = mapsLoosely
                 ? MappedFiles.among(plan.candidates().stream().map(id -> Objects.requireNonNull(table.file(id))))
@@ -76,22 +79,31 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
                 file);
         long mostBytes = Math.min(MOST_ROW_BYTES, exchange.sizeOf(HeapAccount.PLANS) / HEAP_PER_ROW_BYTE);
         AtomicLong bytes = new AtomicLong();
+        boolean exactTimes = mapsLoosely && columns.stream().anyMatch(PlanReply::hasTimes);
         try {
-            plan.forEachRow(columns, (values, address) -> {
-                long before = bytes.getAndAdd(RowSize.of(values) + Long.BYTES);
-                if (bytes.get() > mostBytes) {
-                    throw new TooLarge();
-                }
-                if (bytes.get() / CLAIM_STEP_BYTES > before / CLAIM_STEP_BYTES) {
-                    exchange.reserveMemory(HeapAccount.PLANS, HEAP_PER_ROW_BYTE * bytes.get());
-                }
-                Object[] row = Arrays.copyOf(values, values.length + ADDRESS.size());
-                row[values.length] = paths.of(Address.fileId(address));
-                row[values.length + 1] = (long) Address.position(address);
-                writer.write(row);
-            });
+            plan.forEachRow(
+                    columns,
+                    exactTimes ? ReadOptions.LATEST.withExactTimes() : ReadOptions.LATEST,
+                    (values, address) -> {
+                        long before = bytes.getAndAdd(RowSize.of(values) + Long.BYTES);
+                        if (bytes.get() > mostBytes) {
+                            throw new TooLarge();
+                        }
+                        if (bytes.get() / CLAIM_STEP_BYTES > before / CLAIM_STEP_BYTES) {
+                            exchange.reserveMemory(HeapAccount.PLANS, HEAP_PER_ROW_BYTE * bytes.get());
+                        }
+                        Object[] row = Arrays.copyOf(values, values.length + ADDRESS.size());
+                        row[values.length] = paths.of(Address.fileId(address));
+                        row[values.length + 1] = (long) Address.position(address);
+                        writer.write(row);
+                    });
         } catch (TooLarge _) {
             return false;
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.REFUSED) {
+                return false;
+            }
+            throw e;
         }
         exchange.setHeader("Tidemark-Rows", Integer.toString(writer.finish("").rows()));
         exchange.setHeader("Tidemark-Indexes", String.join(",", plan.indexes()));
@@ -136,6 +148,12 @@ record PlanReply(Exchange exchange, TableState table, long at, Plan plan, Engine
             }
         }
         exchange.sendJson(reply.put("exact_paths", paths.exact()));
+    }
+
+    private static boolean hasTimes(Column column) {
+        return column.type() == Type.Primitive.TIMESTAMP
+                || column.type() == Type.Primitive.TIMESTAMPTZ
+                || Types.children(column.type()).stream().anyMatch(PlanReply::hasTimes);
     }
 
     private ObjectNode head(String help) {

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tidemark
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Exact indexes for live Parquet tables on object storage. Any server answers any request. The routes below /iceberg
     follow Iceberg's own description of the REST catalog.
@@ -125,7 +125,7 @@ paths:
                 snapshot_id: {type: integer, format: int64}
                 manifest_list: {type: [string, "null"], description: That of an Iceberg snapshot}
                 name_mapping: {type: [string, "null"], description: "Iceberg's property, or empty text for none. It spares a look at the catalog."}
-                maps_loosely: {type: boolean, description: "In files with no field ids, the engine ignores the case of names and rounds nanoseconds. Columns that this could change are not used."}
+                maps_loosely: {type: boolean, description: "The engine rounds nanoseconds, and ignores the case of names in files with no field ids. It gets no value that this could change. Indexes cut nanoseconds off, so its filter must also admit the microsecond before a time."}
                 filter: {$ref: "#/components/schemas/PlanFilter"}
                 columns:
                   type: array

@@ -2,6 +2,7 @@ package io.tidemark.simulation.cluster;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
@@ -313,8 +314,13 @@ public final class Client {
 
     private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
         return ask("read", (server, host) -> {
+            ReadOptions arrived = options.arrival() == null ? options.withArrival(Tick.now()) : options;
+            // It waits for a place.
+            if (question != null && dawdling.isPositive()) {
+                host.sleep(dawdling.dividedBy(20));
+            }
             TableReader reader = readerOn(server);
-            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {
+            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, arrived), () -> {
                 if (dawdling.isPositive()) {
                     host.sleep(dawdling);
                 }

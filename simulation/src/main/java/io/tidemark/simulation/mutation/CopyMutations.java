@@ -27,6 +27,14 @@ final class CopyMutations {
                     "Ask only the witness",
                     new Edit("LossCheck", "log.copies().has(slot)", "false")),
             new Mutation(
+                    "copies-stay",
+                    "Only a trim deletes a slot's copy",
+                    "Delete copies with the witness's entries",
+                    new Edit(
+                            "WitnessWriter",
+                            "witness.forgetThrough(through);",
+                            "witness.copies().forgetThrough(through); witness.forgetThrough(through);")),
+            new Mutation(
                     "copy-read",
                     "A copy stands in for a slot that is on its way",
                     "Take that slot for lost",

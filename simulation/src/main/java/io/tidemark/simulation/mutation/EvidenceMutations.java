@@ -17,7 +17,7 @@ final class EvidenceMutations {
                     "inputs-kept",
                     "A compaction's inputs stay for as long as its output is missing or damaged",
                     "Expire them regardless",
-                    new Edit("Cleanup", "new Replacements(term.node(), state).limit(oldEnough)", "oldEnough")),
+                    new Edit("RetentionInquiry", "new Replacements(term.node(), state).limit(oldEnough)", "oldEnough")),
             new Mutation(
                     "output-read",
                     "To know that, the sequencer reads every row of the output",
@@ -73,12 +73,18 @@ final class EvidenceMutations {
                     "instant-age",
                     "An instant expires only after its retention has passed on monotonic clocks",
                     "Go by the wall clock alone",
-                    new Edit("Cleanup", "ages.lastOlderThan(retention.instantSeconds(),", "ages.lastOlderThan(0,")),
+                    new Edit(
+                            "RetentionInquiry",
+                            "ages.lastOlderThan(retention.instantSeconds(),",
+                            "ages.lastOlderThan(0,")),
             new Mutation(
                     "request-age",
                     "A request id is forgotten only after its period has passed on monotonic clocks",
                     "Go by the wall clock alone",
-                    new Edit("Cleanup", "ages.lastOlderThan(retention.requestSeconds(),", "ages.lastOlderThan(0,")),
+                    new Edit(
+                            "RetentionInquiry",
+                            "ages.lastOlderThan(retention.requestSeconds(),",
+                            "ages.lastOlderThan(0,")),
             new Mutation(
                     "scratch-named",
                     "Erasure in a running build spares the pieces that the build keeps",

@@ -15,7 +15,7 @@ final class Mutations {
             "payer.payAll(job);",
             "long cut = job.pin(); if (passes(new IndexReadied(index.id(), cut))) return; payer.payAll(job);");
 
-    private static final Edit UNCONFIRMED_DAMAGE = new Edit("BuildFailures", "confirm(file, damage))", "fail(damage))");
+    private static final Edit UNCONFIRMED_DAMAGE = new Edit("BuildInquiry", "confirm(file, damage)", "true");
 
     private static final List<Mutation> TIMELINE = List.of(
             new Mutation(

@@ -176,7 +176,7 @@ public final class ModelSource {
         everCurrent.set(everCurrent.size() - 1, forged);
     }
 
-    void expireAllBut(int newest) {
+    public void expireAllBut(int newest) {
         List<Version> kept = ancestry().stream().limit(newest).toList();
         delete(retained.values().stream().flatMap(Version::objects), kept);
         retained.values().retainAll(kept);
@@ -249,14 +249,11 @@ public final class ModelSource {
 
         @Override
         public Optional<List<SourceSnapshot>> after(SourceSnapshot followed) {
-            // After a hole in its log, Delta's head offers only the latest version.
             return Optional.of(log.stream()
                             .filter(entry -> entry.snapshotId() > followed.id())
                             .flatMap(entry -> find(entry.snapshotId()).stream())
                             .toList())
-                    .filter(_ -> delta)
-                    .map(later ->
-                            later.isEmpty() || later.getFirst().parentId() == followed.id() ? later : List.of(current));
+                    .filter(_ -> delta);
         }
 
         @Override

@@ -21,6 +21,7 @@ import io.tidemark.simulation.world.Hold;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.FilesStaged;
+import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Retention;
@@ -66,6 +67,34 @@ class ManyFilesTest {
 
             assertThat(steps).isEqualTo(IntStream.range(0, 10).boxed().toList());
             assertThat(sizes).containsExactly(0, 20, 21);
+        });
+    }
+
+    @Test
+    void aLongTakeInLeavesTimeToAskForABuildBeforeItsFirstComparison() {
+        tell(story -> {
+            ModelSource source = story.cluster.source();
+            story.cluster.oracle().follow(source);
+            new SourceWriter(source, story.cluster.world(), () -> List.<Object[]>of(row("a", 1L))).appendForNow();
+            for (int reads = 0; reads < 100; reads++) {
+                Hold slow =
+                        story.cluster.faults().holdNext(call -> call.subject().startsWith("s3://lake/source/"));
+                story.cluster.world().after(Duration.ofMinutes(16), slow::release);
+            }
+            List<Duration> comparisons = new ArrayList<>();
+            story.cluster.oracle().watch((change, after) -> {
+                if (change instanceof SourceCompared && after.files().live().files() > 0) {
+                    comparisons.add(Duration.ofNanos(story.cluster.world().nanos()));
+                }
+            });
+            long startNanos = story.cluster.world().nanos();
+
+            FollowCommand follow = new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID);
+            // The take-in outlasts this client's patience.
+            assertThat(Client.succeeds(() -> story.client.execute(follow))).isFalse();
+            story.client.process().sleep(Duration.ofMinutes(32));
+
+            assertThat(comparisons.getFirst().minusNanos(startNanos)).isGreaterThan(Duration.ofMinutes(16 + 4));
         });
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.lookup.Condition;
@@ -17,6 +19,7 @@ import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Retention;
@@ -24,11 +27,13 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads learn the log's end from other nodes. */
@@ -79,6 +84,23 @@ class PanelTest {
     }
 
     @Test
+    void aWritersLookAtTheTableDoesNotWaitForAWorkerThatCollectsGarbage() {
+        tell(1, story -> {
+            List<Call> requests = new ArrayList<>();
+            watchStore(story, call -> call.subject().matches("(log|witness)/.*"), requests);
+            story.client.through(story.cluster.sequencer());
+            story.client.ask("look", (server, _) -> {
+                // For less than the panel's patience, after which any read would go to the store.
+                story.cluster.machines().stream()
+                        .filter(node -> node.name().startsWith("worker"))
+                        .forEach(worker -> worker.process().pauseFor(Duration.ofMillis(60)));
+                return server.table(story.state().name());
+            });
+            assertThat(requests).isNotEmpty();
+        });
+    }
+
+    @Test
     void aFollowerGetsNewSlotsFromTheSequencer() {
         tell(2, story -> {
             Machine follower = followerIn(story);
@@ -92,6 +114,64 @@ class PanelTest {
             story.write(row(1, "new"));
             assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("new");
             assertThat(requests).isEmpty();
+        });
+    }
+
+    @Test
+    void aQueuedLookupGoesByAReadingOfTheStoreThatBeganAfterItCameAndByNoOther() {
+        tell(3, story -> {
+            Machine follower = followerIn(story);
+            story.cluster.machines().forEach(other -> cut(story, follower.name(), other.name()));
+            story.client.through(story.cluster.sequencer());
+            story.write(row(1, "new"));
+            ReadOptions queued = ReadOptions.LATEST.withArrival(Tick.now());
+            tagsOn(story, follower, ReadOptions.LATEST);
+            cut(story, follower.name(), Call.STORE);
+            ReadOptions later = ReadOptions.LATEST.withArrival(Tick.now());
+
+            assertThat(tagsOn(story, follower, queued)).containsExactly("new");
+            assertThat(Client.succeeds(() -> tagsOn(story, follower, later))).isFalse();
+        });
+    }
+
+    @Test
+    void theFirstLookupAfterTheSequencersDeathListsNoCheckpoints() {
+        tell(3, story -> {
+            Machine follower = followerIn(story);
+            List<Call> requests = new ArrayList<>();
+            watchStore(story, call -> call.from().equals(follower.name()), requests);
+            story.cluster.sequencer().crash();
+
+            assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("old");
+            assertThat(requests)
+                    .anyMatch(call -> call.subject().contains("/slots/"))
+                    .noneMatch(call -> call.subject().contains("/checkpoints/"));
+        });
+    }
+
+    @Test
+    void aPanelThatBeginsWhileTheSequencerIsSilentSeeksItsLeasesBeforeTheTakeover() {
+        tell(2, story -> {
+            Machine follower = followerIn(story);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.subject().contains("@panel"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            Duration.ofMillis(500));
+            List<Call> requests = new ArrayList<>();
+            watchStore(
+                    story,
+                    call -> call.from().startsWith("worker")
+                            && call.subject().contains("@panel")
+                            && story.state().leader().lastTakeover() == null,
+                    requests);
+            story.cluster.sequencer().crash();
+            while (story.state().leader().lastTakeover() == null) {
+                assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("old");
+            }
+
+            assertThat(requests).isNotEmpty();
         });
     }
 
@@ -228,6 +308,54 @@ class PanelTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void aReadThatIsPausedBeforeItsLookForACopyDoesNotGoBack(boolean trimmed, boolean lists) {
+        tell(3, story -> {
+            Machine sequencer = story.cluster.sequencer();
+            List<Machine> others = story.cluster.servers().stream()
+                    .filter(server -> !server.equals(sequencer))
+                    .toList();
+            Machine late = others.getLast();
+            Write write = story.request(story.upload(story.spec(), row(1, "new")));
+            Hold put = story.hold(call -> call.writes() && call.subject().contains("/slots/"));
+            story.meanwhile(writer -> writer.through(sequencer).commit(write));
+            story.await(
+                    "the copy",
+                    () -> story.cluster.oracle().model().instantOf(write).isPresent());
+            others.forEach(
+                    server -> story.cluster.faults().cut(server.name(), sequencer.name(), Duration.ofMillis(500)));
+            long shown = story.client.through(others.getFirst()).table().instant();
+
+            Hold look = story.hold(
+                    call -> call.from().equals(late.name()) && call.subject().contains("/copies/"));
+            CompletableFuture<Long> read =
+                    story.meanwhile(reader -> reader.through(late).table().instant());
+            look.awaitCaught(story.client.process());
+            story.client.process().sleep(Duration.ofMillis(100));
+            late.process().pause();
+            put.release();
+            story.client.through(sequencer);
+            IntStream.range(2, 70).forEach(id -> story.write(row(id, "later")));
+            if (trimmed) {
+                story.client.execute(new Clean(null, false));
+            }
+            story.client.process().sleep(Duration.ofSeconds(3));
+            // Another of its threads would otherwise learn the end from a listing, and so save the read.
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.from().equals(late.name())
+                                    && call.subject().matches("(witness/[^/]*|.*/slots)/"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            lists ? Duration.ZERO : Duration.ofSeconds(1));
+            look.release();
+            late.process().resume();
+
+            assertThat(story.outcomeOf(read)).isGreaterThanOrEqualTo(shown);
+        });
+    }
+
     @Test
     void aRestartedPanelistDoesNotVouchForWhatItHasForgotten() {
         tell(1, story -> {
@@ -283,6 +411,23 @@ class PanelTest {
                     () -> table.retainedFiles()
                             .noneMatch(
                                     file -> story.cluster.stores(file.source().location())));
+        });
+    }
+
+    @Test
+    void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
+        tell(2, story -> {
+            story.cluster.machines().stream()
+                    .filter(node -> node.name().startsWith("worker"))
+                    .forEach(worker -> cut(story, worker.name(), Call.STORE));
+            story.plan(Layout.SORTED, "tag");
+            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
+            story.cluster.servers().forEach(server -> cut(story, server.name(), Call.STORE));
+            story.client.process().sleep(FAULT);
+            assertThatThrownBy(() -> story.read("tag", Condition.equalTo("old"), known))
+                    .isInstanceOfSatisfying(
+                            TidemarkException.class,
+                            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
         });
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
@@ -77,6 +78,22 @@ class SeveralStoresTest {
             story.client.process().sleep(Duration.ofSeconds(5));
             story.awaitIndexes();
             assertOnlyFail(Map.of(), ErrorCode.UNAVAILABLE, story);
+        });
+    }
+
+    @Test
+    void aCompactionThatPassesOverItsFilesIsUnavailableUntilItIsBack() {
+        withRows((story, stores) -> {
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+            story.client.process().sleep(Duration.ofSeconds(30));
+
+            assertThatThrownBy(() -> story.client.execute(new Compact(false)))
+                    .hasMessageContaining("The outcome is unknown")
+                    .isInstanceOfSatisfying(
+                            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+
+            stores.bringAllBack();
+            story.await("a compaction", () -> Client.succeeds(() -> story.client.execute(new Compact(false))));
         });
     }
 

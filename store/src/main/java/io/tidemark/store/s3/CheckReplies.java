@@ -17,10 +17,12 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.AbortMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetBucketVersioningRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
@@ -30,6 +32,7 @@ import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
  * Repeats a request whose success is not the store's own word. The SDK takes any 200 for one, also an empty one or a
@@ -71,13 +74,24 @@ final class CheckReplies implements ExecutionInterceptor {
         } else if (reply instanceof CompleteMultipartUploadResponse joined) {
             // S3 sends this 200 before it joins the parts.
             require(isGiven(joined.eTag()), "an ETag");
+        } else if (reply instanceof CopyObjectResponse copy) {
+            require(
+                    copy.copyObjectResult() != null
+                            && isGiven(copy.copyObjectResult().eTag()),
+                    "an ETag");
         } else if (reply instanceof HeadObjectResponse head) {
             require(isGiven(head.eTag()) && head.contentLength() != null, "a length and an ETag");
         } else if (reply instanceof DeleteObjectResponse || reply instanceof AbortMultipartUploadResponse) {
             require(http.statusCode() == NO_CONTENT, "the status of a deletion");
         } else if (reply instanceof ListObjectsV2Response page) {
             requirePage(page.isTruncated(), page.nextContinuationToken());
-            requireBelow(context.request(), page.contents().stream().map(S3Object::key));
+            // The SDK decodes them only later.
+            boolean encoded = page.encodingType() == EncodingType.URL;
+            requireBelow(
+                    context.request(),
+                    page.contents().stream()
+                            .map(S3Object::key)
+                            .map(key -> encoded ? SdkHttpUtils.urlDecode(key) : key));
         } else if (reply instanceof ListObjectVersionsResponse page) {
             requirePage(page.isTruncated(), page.nextKeyMarker());
             requireBelow(context.request(), page.versions().stream().map(ObjectVersion::key));

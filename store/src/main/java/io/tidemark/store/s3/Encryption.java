@@ -15,7 +15,7 @@ import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 /**
  * Asks S3 to encrypt each new object, for buckets whose policy refuses a put that does not.
  *
- * @param kmsKey null for the bucket's own choice
+ * @param kmsKey null for the account's key {@code aws/s3}, whatever the bucket's default
  */
 public record Encryption(
         ServerSideEncryption kind, @Nullable String kmsKey) implements ExecutionInterceptor {

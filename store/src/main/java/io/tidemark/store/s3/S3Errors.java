@@ -37,7 +37,8 @@ public final class S3Errors {
     private static <T> T call(String verb, S3Address object, @Nullable String read, Supplier<T> request) {
         try {
             return request.get();
-        } catch (SdkException | UncheckedIOException e) {
+        } catch (SdkException | UncheckedIOException | IllegalStateException e) {
+            // The last is how the SDK says that a profile's credential_process has failed.
             throw new StoreFault(kindOf(e), read, "Cannot " + verb + " " + object + ": " + e.getMessage(), e);
         }
     }

@@ -33,7 +33,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Reads {
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes ([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
     private static final List<String> LOG_FOLDERS = List.of("log/", "witness/");
-    private static final int UNAUTHORIZED = 401;
+    private static final int BAD_REQUEST = 400;
     private static final int FORBIDDEN = 403;
     private static final int NOT_FOUND = 404;
     private static final int SERVICE_UNAVAILABLE = 503;
@@ -133,7 +133,7 @@ final class S3Reads {
                 return Optional.of(head(object, location));
             } catch (S3Exception e) {
                 // The reply to a HEAD has no body, so a gateway's refusal looks like the store's.
-                if (e.statusCode() == NOT_FOUND || e.statusCode() == FORBIDDEN || e.statusCode() == UNAUTHORIZED) {
+                if (e.statusCode() >= BAD_REQUEST && e.statusCode() <= NOT_FOUND) {
                     return statByGet(object, location);
                 }
                 throw e;

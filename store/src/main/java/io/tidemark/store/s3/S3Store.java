@@ -24,11 +24,13 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.TaggingDirective;
 
 /** A store below a prefix of an S3 bucket. It also reads {@code s3:} URIs, from the same endpoint. */
 public final class S3Store implements ObjectStore {
@@ -128,6 +130,8 @@ public final class S3Store implements ObjectStore {
                         client.copyObject(copy -> copy.sourceBucket(from.bucket())
                                 .sourceKey(from.key())
                                 .copySourceIfMatch('"' + original.etag() + '"')
+                                // A bucket's lifecycle rules may delete by the original's tags.
+                                .taggingDirective(TaggingDirective.REPLACE)
                                 .destinationBucket(object.bucket())
                                 .destinationKey(object.key()));
                         return true;
@@ -179,6 +183,8 @@ public final class S3Store implements ObjectStore {
                 .bucket(place.bucket())
                 .prefix(place.key())
                 .startAfter(after.equals(folder) ? null : place.key() + after.substring(folder.length()))
+                // Others' names may have characters that XML cannot hold.
+                .encodingType(Locations.isUri(folder) ? EncodingType.URL : null)
                 .maxKeys(Math.min(limit, KEYS_PER_REQUEST))
                 .build();
         return S3Errors.call("list", place, () -> {

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.core.Envelope;
 import io.tidemark.format.run.Run;
 import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.FilePage;
@@ -93,6 +94,20 @@ final class CheckpointPages {
 
     static boolean isOfARun(String name) {
         return name.startsWith(RUN);
+    }
+
+    /** Packed files are decoded only as they are used, so they are held to the checksum in their name. */
+    static boolean fit(String name, byte[] contents) {
+        if (!isOfARun(name)) {
+            return name.endsWith("-" + Integer.toUnsignedString(Envelope.checksum(contents, 0, contents.length)));
+        }
+        ByteBuffer in = ByteBuffer.wrap(contents).order(ByteOrder.LITTLE_ENDIAN);
+        try {
+            int ids = new Numbers(in).count();
+            return ids > 0 && new Numbers(in).count() == ids && !in.hasRemaining();
+        } catch (RuntimeException malformed) {
+            return false;
+        }
     }
 
     /** The state without the contents of these pages. */

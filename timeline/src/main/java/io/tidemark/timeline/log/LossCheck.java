@@ -139,16 +139,21 @@ final class LossCheck {
     }
 
     /**
-     * Starts to ask whether a slot that was just found absent has a witness or a copy. Running the result waits for the answer. If it
+     * Starts to ask whether a slot that was just found absent has a witness. Running the result waits for the answer. If it
      * has, it was lost or has been written since, and only reading it again tells which.
      */
     Runnable askAboutAbsent(long slot) {
+        return lookFor(slot, () -> log.nearWitness().has(slot));
+    }
+
+    /** The same for its copy, which alone may hold a commit that a read has shown. Only a trim deletes that, so check the boundary afterwards. */
+    Runnable askAboutCopy(long slot) {
+        return lookFor(slot, () -> log.copies().has(slot));
+    }
+
+    private Runnable lookFor(long slot, BooleanSupplier sign) {
         Runnable ask = () -> {
-            List<BooleanSupplier> signs = List.of(
-                    () -> log.nearWitness().has(slot), () -> log.copies().has(slot));
-            if (scheduler
-                    .map(signs, log.nearWitness().isNear() ? 1 : signs.size(), BooleanSupplier::getAsBoolean)
-                    .contains(true)) {
+            if (sign.getAsBoolean()) {
                 reachAtLeast(slot);
             }
         };

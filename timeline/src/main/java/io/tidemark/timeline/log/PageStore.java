@@ -185,6 +185,9 @@ final class PageStore {
             }
             byte[] contents = new byte[body.remaining() - label.remaining()];
             body.get(label.remaining(), contents);
+            if (!CheckpointPages.fit(nameOf(copy), contents)) {
+                throw new DamagedObjectException(location, "its contents are malformed");
+            }
             return contents;
         } catch (DamagedObjectException flaw) {
             damaged.add(copy);

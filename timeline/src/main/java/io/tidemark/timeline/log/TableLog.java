@@ -6,6 +6,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -382,6 +384,24 @@ public final class TableLog {
     Head replay(Head head, byte[] bytes) {
         String location = slot(head.slot() + 1);
         Batch batch = decode(bytes, location);
+        return requireSense(location, () -> apply(head, batch, location));
+    }
+
+    /** For work on a decoded object that asks nothing of the store, and so would fail in the same way for ever. */
+    private static <T> T requireSense(String location, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (RuntimeException e) {
+            if (e instanceof TidemarkException known
+                    && (known.code() == ErrorCode.DAMAGED || known.code() == ErrorCode.UNAVAILABLE)) {
+                throw known;
+            }
+            throw new DamagedObjectException(
+                    location, "its checksum matches, but its contents cannot be used: " + e, e);
+        }
+    }
+
+    private Head apply(Head head, Batch batch, String location) {
         if (!batch.previousToken().equals(head.token())) {
             throw new DamagedObjectException(location, "it does not continue the slot before it");
         }
@@ -400,13 +420,18 @@ public final class TableLog {
     /** @param earlier the pages that it has are not read again */
     Head readCheckpoint(long slot, TableState earlier, Scheduler scheduler) {
         Head head = CheckpointForm.decode(store.get(checkpoint(slot)), checkpoint(slot), partsOf(slot), scheduler);
-        if (head.slot() != slot) {
-            throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
-        }
-        checkReadable(head.state());
+        requireSense(checkpoint(slot), () -> {
+            if (head.slot() != slot) {
+                throw new DamagedObjectException(checkpoint(slot), "it holds slot " + head.slot());
+            }
+            checkReadable(head.state());
+            return CheckpointPages.Needs.of(head.state());
+        });
         Head whole = pages.read(head, earlier, scheduler);
-        pages.noteCheckpoint(whole);
-        return whole;
+        return requireSense(checkpoint(slot), () -> {
+            pages.noteCheckpoint(whole);
+            return whole;
+        });
     }
 
     /** Older nodes may still follow a table that is below this node's level, so they must be able to read the value. */

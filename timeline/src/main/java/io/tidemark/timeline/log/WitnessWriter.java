@@ -101,9 +101,6 @@ final class WitnessWriter {
             return;
         }
         try {
-            if (awaited) {
-                witness.copies().forgetThrough(through);
-            }
             witness.forgetThrough(through);
         } catch (TidemarkException e) {
             LOG.debug("Tidying the witness is put off: {}", e.getMessage());

@@ -3,12 +3,14 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
 import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.engine.command.Command;
+import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.Guarded;
 import io.tidemark.engine.command.Leadership;
@@ -23,6 +25,8 @@ import io.tidemark.engine.verify.BoardSurveyors;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
 import io.tidemark.format.tail.FreshHashes;
+import io.tidemark.store.health.Standing;
+import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.health.StoreTrouble;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.log.Smile;
@@ -199,6 +203,17 @@ final class HostedTable implements TableSource {
         return unlessDropped(end.including(instant).state());
     }
 
+    @Override
+    public boolean storeIsAway() {
+        return end.storeIsAway();
+    }
+
+    /** A followed table catches up with its source after a request has come, so no earlier look would do. */
+    @Override
+    public @Nullable TableState foundSince(Tick tick) {
+        return known().following() == null && end.foundSince(tick) ? unlessDropped(known()) : null;
+    }
+
     private static TableState unlessDropped(TableState state) {
         if (state.header().dropped()) {
             throw Server.noSuchTable(state.name());
@@ -264,6 +279,10 @@ final class HostedTable implements TableSource {
         holding.repeat("Renewing pin " + pin, ReadPins.LEASE.dividedBy(4), () -> execute(new ReadPin.Renew(pin)));
         try {
             return work.apply(fresh());
+        } catch (DamagedObjectException damage) {
+            // No pin holds the objects of a dropped table, for which this throws.
+            fresh();
+            throw damage;
         } finally {
             holding.end();
             host.lifetime().attempt("Ending pin " + pin, () -> execute(new ReadPin.End(pin)));
@@ -297,7 +316,7 @@ final class HostedTable implements TableSource {
         BooleanSupplier inTime = () -> scheduler.since(startNanos).compareTo(command.timeout()) < 0
                 && host.lifetime().alive()
                 && !notWorthAWait(command)
-                && outage(startNanos).isEmpty();
+                && outage(command, startNanos).isEmpty();
         for (int tries = 1; ; tries++) {
             CompletableFuture<Boolean> ownTerm = takeovers.nextTerm();
             try {
@@ -309,7 +328,7 @@ final class HostedTable implements TableSource {
                 });
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || !copies.worthRepeating() || !inTime.getAsBoolean()) {
-                    throw outage(startNanos)
+                    throw outage(command, startNanos)
                             .filter(_ -> e.code() == ErrorCode.UNAVAILABLE)
                             .map(found -> ErrorCode.UNAVAILABLE.error("The outcome is unknown. " + found.problem(), e))
                             .orElse(e);
@@ -321,11 +340,14 @@ final class HostedTable implements TableSource {
     }
 
     /** A command that may take hours does not wait that long for a store that is full or gone. */
-    private Optional<StoreTrouble> outage(long startNanos) {
+    private Optional<StoreTrouble> outage(SequencerRequest<?> command, long startNanos) {
+        StoreHealth stores = host.node().store().health();
+        boolean needsAll = (command instanceof Guarded guarded ? guarded.alteration() : command) instanceof Compact;
         return scheduler.since(startNanos).compareTo(OUTAGE_PATIENCE) < 0
                 ? Optional.empty()
-                : host.node().store().health().troubles().stream()
-                        .filter(StoreTrouble::crippling)
+                : stores.troubles().stream()
+                        .filter(trouble -> trouble.crippling()
+                                || (needsAll && stores.standings().get(trouble.store()) == Standing.AWAY))
                         .findFirst();
     }
 

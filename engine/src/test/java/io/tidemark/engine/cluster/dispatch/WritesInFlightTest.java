@@ -4,10 +4,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.engine.isolation.WritesInFlight;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WritesInFlightTest {
-    private final WritesInFlight writes = new WritesInFlight(new StoppedClock());
+    private final StoppedClock clock = new StoppedClock();
+    private final WritesInFlight writes = new WritesInFlight(clock);
+
+    @Test
+    void commitsAtADistantStoreThatOverlapLeaveNoGapsToWaitFor() {
+        writes.commitBegins(0);
+        clock.pass(Duration.ofMillis(150));
+        for (int i = 0; i < 100; i++) {
+            writes.commitBegins(0);
+            clock.pass(Duration.ofMillis(50));
+            writes.commitEnds(Duration.ofMillis(200));
+            clock.pass(Duration.ofMillis(100));
+        }
+        writes.commitBegins(0);
+
+        assertThat(writes.standstill()).isZero();
+    }
+
+    @Test
+    void tasksWaitForTheChecksBeforeACommitAndNoLongerThanThatCommit() {
+        writes.during(() -> {
+            assertThat(writes.standstill()).isPositive();
+            return writes.committing(0, () -> 1);
+        });
+
+        assertThat(writes.standstill()).isZero();
+    }
 
     @Test
     void aFailedCommitDoesNotKeepTasksWaiting() {

@@ -74,7 +74,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-8";
+    private static final String NEWEST = "format-9";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -110,20 +110,32 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "format-2", "format-3", "format-4", "format-5", "format-6", "format-7", NEWEST})
+    @ValueSource(
+            strings = {
+                "format-1",
+                "format-2",
+                "format-3",
+                "format-4",
+                "format-5",
+                "format-6",
+                "format-7",
+                "format-8",
+                NEWEST
+            })
     void opensFromItsCheckpoint(String format) throws IOException {
         readAndWrite(load(format, location -> true));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", "format-7", NEWEST})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", "format-7", "format-8", NEWEST})
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
 
-    @Test
-    void keepsWhatLevel4HasAdded() throws IOException {
-        Properties facts = load("format-8", location -> true);
+    @ParameterizedTest
+    @ValueSource(strings = {"format-8", NEWEST})
+    void keepsWhatLevel4HasAdded(String format) throws IOException {
+        Properties facts = load(format, location -> true);
         assertThat(server.table(TABLE).files().everyPage()).isNotEmpty();
         start();
         ReadOptions first = ReadOptions.LATEST.withAt(Long.parseLong(facts.getProperty("instant0")));

@@ -1,16 +1,39 @@
 package io.tidemark.format.parquet.footer;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TConfiguration;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.transport.TTransport;
 import shaded.parquet.org.apache.thrift.transport.TTransportException;
 
-/** Lets Thrift decode straight from an array. Through a stream it takes a lock for each byte, and copies every bound. */
-final class ThriftBytes extends TTransport {
+/**
+ * Lets Thrift decode straight from an array. Through a stream it takes a lock for each byte, copies every bound, and allocates
+ * whatever a damaged length says.
+ */
+public final class ThriftBytes extends TTransport {
     private final byte[] bytes;
+    private final int end;
     private int position;
 
-    ThriftBytes(byte[] bytes) {
-        this.bytes = bytes;
+    private ThriftBytes(ByteBuffer encoded) {
+        this.bytes = encoded.array();
+        this.position = encoded.position();
+        this.end = encoded.limit();
+    }
+
+    /** Fills the struct from the start of the bytes, and returns how many that took. */
+    public static int decode(ByteBuffer encoded, TBase<?, ?> struct) throws IOException {
+        ThriftBytes transport = new ThriftBytes(encoded);
+        try {
+            // The limits stop a damaged count from allocating more than the bytes could hold.
+            struct.read(new TCompactProtocol(transport, encoded.remaining(), encoded.remaining()));
+        } catch (TException | RuntimeException | StackOverflowError e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        return transport.position - encoded.position();
     }
 
     @Override
@@ -40,7 +63,7 @@ final class ThriftBytes extends TTransport {
 
     @Override
     public int getBytesRemainingInBuffer() {
-        return bytes.length - position;
+        return end - position;
     }
 
     @Override

@@ -11,8 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
-import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 
 /**
  * The last bytes of a file, still encoded.
@@ -92,11 +90,10 @@ public record Trailer(String location, long start, byte[] bytes) {
 
     public FileMetaData decode() {
         try {
-            // The limit stops a damaged count from allocating more than the bytes could hold.
             FileMetaData metadata = new FileMetaData();
-            metadata.read(new TCompactProtocol(new ThriftBytes(bytes), bytes.length, bytes.length));
+            ThriftBytes.decode(ByteBuffer.wrap(bytes), metadata);
             return metadata;
-        } catch (TException | RuntimeException | StackOverflowError e) {
+        } catch (IOException e) {
             throw new DamagedObjectException(location, "its Parquet footer cannot be decoded", e);
         }
     }

@@ -23,6 +23,9 @@ public record ChunkMap(
         int dictionaryLength, int dictionaryChecksum, RoaringBitmap nulls, int[] firstRows, int[] fields) {
     static final int FIELDS = 5;
 
+    /** For a chunk that is better read without one. */
+    static final ChunkMap NONE = new ChunkMap(0, 0, new RoaringBitmap(), new int[0], new int[0]);
+
     /**
      * Whole pages, or some plain values.
      *
@@ -66,7 +69,10 @@ public record ChunkMap(
 
     public Piece pieceOf(int row) {
         int found = Arrays.binarySearch(firstRows, row);
-        int piece = found >= 0 ? found : -found - 2;
+        return piece(found >= 0 ? found : -found - 2);
+    }
+
+    private Piece piece(int piece) {
         int at = piece * FIELDS;
         int endRow = piece + 1 < firstRows.length ? firstRows[piece + 1] : Integer.MAX_VALUE;
         return new Piece(
@@ -99,7 +105,20 @@ public record ChunkMap(
         RoaringBitmap nulls = new RoaringBitmap();
         nulls.deserialize(in);
         in.position(in.position() + nulls.serializedSizeInBytes());
-        return new ChunkMap(dictionaryLength, dictionaryChecksum, nulls, firstRows, fields);
+        ChunkMap map = new ChunkMap(dictionaryLength, dictionaryChecksum, nulls, firstRows, fields);
+        return map.isPlausible() ? map : NONE;
+    }
+
+    private boolean isPlausible() {
+        for (int number = 0; number < firstRows.length; number++) {
+            Piece piece = piece(number);
+            if (piece.firstRow() > (number == 0 ? 0 : piece.endRow())
+                    || piece.firstRow() < 0
+                    || Codecs.isDoubtful(piece.length(), piece.size())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void putDifferences(ByteBuffer out, int[] values, int first, int step) {

@@ -80,7 +80,7 @@ public final class ChunkMapper {
             }
             return suited && mapper.pieces.stream().allMatch(piece -> piece.skip() <= MOST_SKIPPED_BYTES)
                     ? mapper.finish()
-                    : new ChunkMap(0, 0, new RoaringBitmap(), new int[0], new int[0]);
+                    : ChunkMap.NONE;
         } catch (IOException e) {
             throw mapper.pages.damaged("a page cannot be decompressed again", e);
         } finally {

@@ -1,8 +1,10 @@
 package io.tidemark.format.parquet.page;
 
+import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +19,8 @@ import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.PageHeader;
 import org.brotli.dec.BrotliInputStream;
 import org.xerial.snappy.Snappy;
 
@@ -26,6 +30,14 @@ public final class Codecs {
     // A zstd context costs more to make than a small page does to code, and threads come and go, so they are pooled.
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
     private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+    private static final int UNDOUBTED_BYTES = 8 << 20;
+
+    /** More than Snappy can achieve. */
+    private static final long UNDOUBTED_RATIO = 32;
+
+    private static final long MOST_LZ4_RATIO = 255;
+    private static final int CLAIMED_BYTES_PER_BYTE_SHOWN = 8;
 
     private Codecs() {}
 
@@ -60,6 +72,51 @@ public final class Codecs {
                     .compressByteArray(target, 0, target.length, source, 0, length);
         } finally {
             COMPRESSORS.add(context);
+        }
+    }
+
+    /** Whether so few stored bytes claim so much that nothing should be allocated on their word. */
+    static boolean isDoubtful(int storedBytes, int size) {
+        return size > Math.max(UNDOUBTED_BYTES, UNDOUBTED_RATIO * storedBytes);
+    }
+
+    /** No checksum covers another writer's header, so a body must show a share of a doubtful size before that is allocated. */
+    static boolean mayHold(CompressionCodec codec, PageHeader header, ByteBuffer body) {
+        int size = header.getUncompressed_page_size();
+        if (!isDoubtful(body.remaining(), size)) {
+            return true;
+        }
+        DataPageHeaderV2 second = header.getData_page_header_v2();
+        int levels = second == null
+                ? 0
+                : second.getRepetition_levels_byte_length() + second.getDefinition_levels_byte_length();
+        if (levels < 0 || levels > body.remaining()) {
+            return false;
+        }
+        InputStream stored =
+                new ByteArrayInputStream(body.array(), body.position() + levels, body.remaining() - levels);
+        int share = size / CLAIMED_BYTES_PER_BYTE_SHOWN;
+        try {
+            return switch (codec) {
+                case ZSTD ->
+                    yields(
+                            new ZstdInputStreamNoFinalizer(stored, RecyclingBufferPool.INSTANCE)
+                                    .setLongMax(Zstd.windowLogMax()),
+                            share);
+                case GZIP -> yields(new GZIPInputStream(stored), share);
+                case BROTLI -> yields(new BrotliInputStream(stored), share);
+                case LZ4, LZ4_RAW -> size <= MOST_LZ4_RATIO * body.remaining();
+                case UNCOMPRESSED, SNAPPY, LZO -> false;
+            };
+        } catch (IOException broken) {
+            return false;
+        }
+    }
+
+    private static boolean yields(InputStream stream, int bytes) throws IOException {
+        try (stream) {
+            stream.skipNBytes(bytes);
+            return stream.read() >= 0;
         }
     }
 

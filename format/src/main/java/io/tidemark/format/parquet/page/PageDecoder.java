@@ -45,6 +45,17 @@ final class PageDecoder {
                 : 0;
     }
 
+    static boolean needsDictionary(PageHeader header) {
+        return (header.isSetData_page_header()
+                        && isOfIds(header.getData_page_header().getEncoding()))
+                || (header.isSetData_page_header_v2()
+                        && isOfIds(header.getData_page_header_v2().getEncoding()));
+    }
+
+    private static boolean isOfIds(Encoding encoding) {
+        return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
+    }
+
     /** The result shares no memory with the input, so it can be cached. */
     static PlainValues dictionary(Chunk chunk, PageHeader header, ByteBuffer body) throws IOException {
         DictionaryPageHeader details = header.getDictionary_page_header();
@@ -179,6 +190,9 @@ final class PageDecoder {
     }
 
     private static ByteBuffer unpackBooleans(ByteBuffer bits, int count) {
+        if (count > (long) Byte.SIZE * bits.remaining()) {
+            throw new IllegalArgumentException("it is too short for " + count + " values");
+        }
         byte[] bytes = new byte[count];
         for (int i = 0; i < count; i++) {
             bytes[i] = (byte) ((bits.get(bits.position() + i / 8) >> (i % 8)) & 1);

@@ -7,14 +7,15 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.StoredFile;
-import java.io.ByteArrayInputStream;
+import io.tidemark.format.parquet.footer.ThriftBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive pages of a chunk, and checks them before anything in them is believed. */
@@ -29,8 +30,10 @@ public final class PageStream implements Pages {
     private final Window window;
     private final Page page;
     private @Nullable PlainValues dictionary;
+    private Supplier<@Nullable PlainValues> lateDictionary = () -> null;
     private long rowsBefore;
     private long pageStart;
+    private IntConsumer onChecksummedPage = firstRow -> {};
 
     /**
      * @param firstRow the row of the group at which the window starts
@@ -43,6 +46,12 @@ public final class PageStream implements Pages {
         this.rowsBefore = firstRow;
         this.dictionary = dictionary;
         this.page = page;
+    }
+
+    /** Asked only by a page that needs it. Writers give a dictionary up once it is full, and many pages then do not. */
+    public PageStream withDictionaryFrom(Supplier<@Nullable PlainValues> source) {
+        lateDictionary = source;
+        return this;
     }
 
     /** Whether the file's writer gave its pages checksums, as its first page shows. */
@@ -89,6 +98,25 @@ public final class PageStream implements Pages {
         return chunk;
     }
 
+    /** The check gets the first row of each page that it has just decoded, if that has a checksum. */
+    public void onChecksummedPage(IntConsumer check) {
+        onChecksummedPage = check;
+    }
+
+    /** The pages after the current one, for a look ahead that ends before this stream goes on. */
+    public PageStream rest() {
+        return new PageStream(
+                chunk,
+                window.rest(),
+                rowsSeen(),
+                dictionary,
+                new Page(window.file().heapRoom()));
+    }
+
+    public void readInStepsOf(int bytes) {
+        window.readInStepsOf(bytes);
+    }
+
     /** The file offset of the current page. */
     public long pageStart() {
         return pageStart;
@@ -117,6 +145,9 @@ public final class PageStream implements Pages {
                 passOver(header);
                 continue;
             }
+            if (dictionary == null && PageDecoder.needsDictionary(header)) {
+                dictionary = lateDictionary.get();
+            }
             if (take(header, readBody(header))) {
                 return true;
             }
@@ -126,10 +157,16 @@ public final class PageStream implements Pages {
 
     /** Decodes a page, and returns whether it has entries. */
     boolean take(PageHeader header, ByteBuffer body) {
+        if (!Codecs.mayHold(chunk.codec(), header, body)) {
+            throw damagedPage("has an impossible size", null);
+        }
         HighWater memory = header.isSetDictionary_page_header() ? page.dictionaryMemory : page.decodedMemory;
         boolean hasEntries = memory.reach(PageDecoder.memoryFor(chunk, header), () -> decode(header, body));
         if (hasEntries) {
             addRows(page.rowsStarted());
+            if (header.isSetCrc()) {
+                onChecksummedPage.accept(rowsSeen() - page.rowsStarted());
+            }
         }
         return hasEntries;
     }
@@ -145,6 +182,22 @@ public final class PageStream implements Pages {
     /** Reads only the header of a flat column's next page, and returns the length of its body, or -1 at the end. */
     public int skip() {
         return hasHeader() ? passOver(readHeader()) : -1;
+    }
+
+    /** Whether a checksummed page follows the last row, so that an earlier header has claimed its rows. Writers leave other bytes there. */
+    public boolean hasPageLeftOver() {
+        try {
+            while (window.remaining() > 0) {
+                PageHeader header = readHeader();
+                if (PageDecoder.entries(header) > 0) {
+                    return header.isSetCrc();
+                }
+                passOver(header);
+            }
+            return false;
+        } catch (DamagedObjectException noPage) {
+            return false;
+        }
     }
 
     @Override
@@ -179,18 +232,17 @@ public final class PageStream implements Pages {
         // A header does not state its length, so one that fails to parse may just be cut off by the window.
         for (int wanted = 1; ; ) {
             ByteBuffer view = window.view(wanted);
-            ByteArrayInputStream in = new ByteArrayInputStream(view.array(), view.position(), view.remaining());
-            PageHeader header;
+            PageHeader header = new PageHeader();
+            int length;
             try {
-                header = Util.readPageHeader(in);
-            } catch (IOException | RuntimeException | StackOverflowError e) {
+                length = ThriftBytes.decode(view, header);
+            } catch (IOException e) {
                 if (view.remaining() >= Math.min(window.remaining(), MAX_HEADER_BYTES)) {
                     throw damagedPage("has an unreadable header", e);
                 }
                 wanted = (int) Math.min(window.remaining(), 2L * view.remaining());
                 continue;
             }
-            int length = view.remaining() - in.available();
             Integer seal = chunk.seal();
             if (seal != null && !PageSeal.matches(view.array(), view.position(), length, seal, pageStart, rowsBefore)) {
                 throw damagedPage("is not the one that was written there", null);
@@ -212,6 +264,10 @@ public final class PageStream implements Pages {
                 && (decompressed <= length * MAX_COMPRESSION_RATIO || chunk.codec() == CompressionCodec.BROTLI);
         if (!plausible) {
             throw damagedPage("has an impossible size", null);
+        }
+        if (chunk.codec() == CompressionCodec.UNCOMPRESSED) {
+            // No reader holds a writer to it, and it must not decide how much memory is set aside.
+            header.setUncompressed_page_size(length);
         }
     }
 
@@ -235,6 +291,10 @@ public final class PageStream implements Pages {
                     return page.count() > 0;
                 }
                 case INDEX_PAGE -> {}
+            }
+            // A walk over the headers would count these rows.
+            if (PageDecoder.entries(header) > 0) {
+                throw new IOException("it has values, but is no data page");
             }
             return false;
         } catch (TidemarkException noRoom) {

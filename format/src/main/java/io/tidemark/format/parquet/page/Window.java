@@ -42,6 +42,11 @@ public final class Window {
         readBytes = bytes;
     }
 
+    /** What is left of the range. It begins with the bytes at hand, and overwrites none of them. */
+    Window rest() {
+        return new Window(file, position, end, ByteBuffer.wrap(bytes, offset, limit - offset));
+    }
+
     StoredFile file() {
         return file;
     }

@@ -83,11 +83,14 @@ final class ColumnFetch implements FetchedColumn {
     }
 
     void requestIndex(RangeReads reads) {
-        boolean tiny = chunk.length() <= WHOLE_CHUNK_BYTES && chunk.values() <= WHOLE_CHUNK_BYTES;
-        index = tiny ? PageIndex.whole(chunk) : file.cache().ifPresent(key);
+        index = isTiny() ? PageIndex.whole(chunk) : file.cache().ifPresent(key);
         if (index == null && chunk.indexLength() > 0) {
             indexBytes = reads.add(chunk.indexStart(), chunk.indexStart() + chunk.indexLength());
         }
+    }
+
+    private boolean isTiny() {
+        return chunk.length() <= WHOLE_CHUNK_BYTES && chunk.values() <= WHOLE_CHUNK_BYTES;
     }
 
     boolean needsScan() {
@@ -191,8 +194,17 @@ final class ColumnFetch implements FetchedColumn {
     private Pages whole(Span span) {
         ByteBuffer first = span.readFromStart ? span.reads.get(0).bytes() : ByteBuffer.allocate(0);
         Window window = new Window(file.stored(), span.extent.start(), span.extent.end(), first);
-        PageStream pages = new PageStream(chunk, window, span.firstRow, dictionary(), page);
-        unchecked = chunk.indexLength() > 0 && chunk.seal() == null ? pages : null;
+        PageStream before = beforeFirstPage();
+        if (before != null) {
+            while (before.skip() >= 0) {}
+            if (before.rowsSeen() > 0) {
+                throw before.damaged("its offset index leaves out a page", null);
+            }
+        }
+        PageStream pages =
+                new PageStream(chunk, window, span.firstRow, null, page).withDictionaryFrom(this::dictionary);
+        // Any other index comes from a scan, which has counted the rows.
+        unchecked = (chunk.indexLength() > 0 || isTiny()) && chunk.seal() == null ? pages : null;
         return pages;
     }
 
@@ -219,18 +231,24 @@ final class ColumnFetch implements FetchedColumn {
                 : PageIndex.decode(file.stored(), chunk, indexBytes.bytes());
     }
 
-    private @Nullable PlainValues dictionary() {
+    /** Null if nothing lies there, or the dictionary is decoded already. */
+    private @Nullable PageStream beforeFirstPage() {
         if (!dictionaryRequested) {
             RangeReads late = new RangeReads(file);
             requestDictionary(late);
             late.readAsExcerpt();
         }
-        if (dictionary == null && dictionaryBytes != null) {
-            Window window = new Window(file.stored(), chunk.start(), index().starts()[0], dictionaryBytes.bytes());
-            PageStream stream = new PageStream(chunk, window, 0, null, page);
-            if (stream.next()) {
-                throw stream.damaged("its offset index leaves out a page", null);
-            }
+        if (dictionaryBytes == null) {
+            return null;
+        }
+        Window window = new Window(file.stored(), chunk.start(), index().starts()[0], dictionaryBytes.bytes());
+        return new PageStream(chunk, window, 0, null, page);
+    }
+
+    private @Nullable PlainValues dictionary() {
+        PageStream stream = beforeFirstPage();
+        if (stream != null) {
+            stream.requireEndAt(0);
             PlainValues read = stream.dictionary();
             dictionaryBytes = null;
             dictionary = read == null ? null : file.cache().get(dictionaryKey(), () -> read, PlainValues::sizeInBytes);

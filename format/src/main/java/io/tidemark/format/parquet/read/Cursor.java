@@ -45,7 +45,7 @@ final class Cursor {
     }
 
     void skipRows(int rows) {
-        if (pages.chunk().leaf().maxRepetition() > 0) {
+        if (repeats()) {
             for (int i = 0; i < rows; i++) {
                 skipThrough(0);
             }
@@ -91,6 +91,17 @@ final class Cursor {
         }
         page.assemble(entry++, length);
         return read;
+    }
+
+    boolean repeats() {
+        return pages.chunk().leaf().maxRepetition() > 0;
+    }
+
+    /** Fetches and key scans count rows by these levels alone, so a scan must not divide them in another way. */
+    void requireRowStart() {
+        if (repetition() > 0) {
+            throw damaged("its levels go on with a row that has ended");
+        }
     }
 
     /** Called where the rows end, so that columns which disagree do not go unnoticed. */

@@ -1,8 +1,10 @@
 package io.tidemark.format.parquet.read;
 
+import com.github.luben.zstd.Zstd;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.HeapRoom;
+import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.page.ChunkMap;
 import io.tidemark.format.parquet.page.ChunkMapper;
 import io.tidemark.format.parquet.page.Codecs;
@@ -50,7 +52,11 @@ public record FileMap(List<ChunkMap> chunks) {
     }
 
     /** False if one of these columns is better read without it. */
-    public boolean serves(Projection projection, int leaves) {
+    public boolean serves(Projection projection, Footer footer) {
+        int leaves = footer.schema().leaves().size();
+        if (chunks.size() != leaves * footer.groups().size()) {
+            return false;
+        }
         for (Projection.Source source : projection.sources()) {
             for (int chunk = source.leaf().index(); chunk < chunks.size(); chunk += leaves) {
                 if (chunks.get(chunk).firstRows().length == 0) {
@@ -90,6 +96,9 @@ public record FileMap(List<ChunkMap> chunks) {
                 throw new IOException("it is about another file");
             }
             int size = body.position(identity.length).getInt();
+            if (size != Zstd.getFrameContentSize(sealed, body.arrayOffset() + body.position(), body.remaining())) {
+                throw new IOException("it states two sizes");
+            }
             byte[] plain = new HeapRoom("the map " + location).spend(2L * size, () -> new byte[size]);
             Codecs.decompressZstd(sealed, body.arrayOffset() + body.position(), body.remaining(), plain, size);
             ByteBuffer in = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);

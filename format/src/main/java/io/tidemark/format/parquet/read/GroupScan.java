@@ -96,6 +96,11 @@ final class GroupScan {
         return new OpenGroup(next.group().rows(), streams);
     }
 
+    /** For a reader that may not come to the group's end, or does not begin at its start. */
+    void checkRowsOfPages(OpenGroup group) {
+        PageRows.watch(file, group.columns());
+    }
+
     /** Reads all the chunks now, if they are this small. */
     void preload(long maxBytes) {
         if (storedBytes() <= maxBytes && nextGroup == 0) {

@@ -94,6 +94,9 @@ public final class KeyScan {
             int first = Math.max(0, from - position);
             int end = Math.min(group.rows(), to - position);
             position += group.rows();
+            if (end - first < group.rows()) {
+                groups.checkRowsOfPages(group);
+            }
             columns.forEach(column -> column.start(group, first));
             for (int left = end - first; left > 0; ) {
                 int rows = Math.min(left, BATCH_ROWS);

@@ -40,6 +40,9 @@ final class MappedColumn implements FetchedColumn {
         private Read(int start, int length, int checksum) {
             this.slice = new Slice(file.stored().location(), chunk.start() + start, length);
             this.checksum = checksum;
+            if (start < 0 || length <= 0 || length > chunk.length() - start) {
+                throw damaged(UNLIKE_THE_MAP, null);
+            }
         }
 
         Slice slice() {
@@ -60,14 +63,20 @@ final class MappedColumn implements FetchedColumn {
                 kept = Arrays.copyOfRange(stored.array(), stored.position(), stored.limit());
                 return kept.length;
             }
+            try {
+                return takeValues(stored, buffer);
+            } catch (IOException e) {
+                throw damaged("cannot be decompressed", e);
+            } catch (IndexOutOfBoundsException e) {
+                throw damaged(UNLIKE_THE_MAP, e);
+            }
+        }
+
+        private long takeValues(ByteBuffer stored, byte[] buffer) throws IOException {
             if (!last().isCompressed()) {
                 return pick(wanted.get(0), stored.array(), stored.position());
             }
-            try {
-                last().decompress(chunk, stored, buffer);
-            } catch (IOException e) {
-                throw damaged("cannot be decompressed", e);
-            }
+            last().decompress(chunk, stored, buffer);
             long bytes = 0;
             for (Wanted some : wanted) {
                 bytes += pick(some, buffer, some.piece().skip());
@@ -90,6 +99,7 @@ final class MappedColumn implements FetchedColumn {
         }
     }
 
+    private static final String UNLIKE_THE_MAP = "are not as the file's map says";
     private static final byte[] NOTHING = {};
     private static final int FEW_ROWS_PER_PAGE = 8;
 
@@ -193,7 +203,8 @@ final class MappedColumn implements FetchedColumn {
             }
             if (!nulls.contains(rows[i])) {
                 int length = lengthAt(plain, at);
-                values[i] = Arrays.copyOfRange(plain, at, at + length);
+                values[i] =
+                        Arrays.copyOfRange(plain, Objects.checkFromIndexSize(at, length, plain.length), at + length);
                 at += length;
                 bytes += length;
             }
@@ -202,7 +213,9 @@ final class MappedColumn implements FetchedColumn {
     }
 
     private int lengthAt(byte[] plain, int at) {
-        return chunk.leaf().width() > 0 ? chunk.leaf().width() : Integer.BYTES + LittleEndian.getInt(plain, at);
+        return chunk.leaf().width() > 0
+                ? chunk.leaf().width()
+                : Integer.BYTES + Objects.checkIndex(LittleEndian.getInt(plain, at), plain.length);
     }
 
     private void decodeDictionary() {

@@ -1,18 +1,19 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.StoredFile;
+import io.tidemark.format.parquet.footer.ThriftBytes;
 import io.tidemark.format.parquet.page.Page;
 import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.Window;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
-import org.apache.parquet.format.Util;
 
 /**
  * Cuts a chunk into spans of pages that start at a row. Span {@code i} is the bytes {@code [starts[i], starts[i + 1])}
@@ -30,12 +31,10 @@ record PageIndex(long[] starts, int[] firstRows) {
 
     static PageIndex decode(StoredFile file, Chunk chunk, ByteBuffer offsetIndex) {
         try {
-            return of(
-                    chunk,
-                    Util.readOffsetIndex(new ByteArrayInputStream(
-                                    offsetIndex.array(), offsetIndex.position(), offsetIndex.remaining()))
-                            .getPage_locations());
-        } catch (IOException | RuntimeException | StackOverflowError e) {
+            OffsetIndex index = new OffsetIndex();
+            ThriftBytes.decode(offsetIndex, index);
+            return of(chunk, index.getPage_locations());
+        } catch (IOException | RuntimeException e) {
             throw file.damaged(chunk.leaf(), "its offset index is damaged", e);
         }
     }
@@ -44,20 +43,31 @@ record PageIndex(long[] starts, int[] firstRows) {
     static PageIndex scan(StoredFile file, Chunk chunk) {
         Window window = new Window(file, chunk.start(), chunk.end(), ByteBuffer.allocate(0));
         PageStream pages = new PageStream(chunk, window, 0, null, new Page(file.heapRoom()));
-        List<PageLocation> locations = chunk.leaf().maxRepetition() == 0
-                ? byHeaders(pages, window, file.store().distance().reads().maxGapBytes())
-                : byLevels(pages, window);
-        if (pages.rowsSeen() != chunk.rows()
-                || locations.isEmpty()
-                || locations.get(0).getFirst_row_index() != 0) {
-            throw pages.damaged("it has other rows than its footer says", null);
+        List<PageLocation> locations = walkToEnd(file, pages);
+        if (locations.isEmpty() || locations.get(0).getFirst_row_index() != 0) {
+            throw otherRows(pages);
         }
         return of(chunk, locations);
     }
 
-    private static List<PageLocation> byHeaders(PageStream pages, Window window, int worthSkippingBytes) {
+    /** The pages that are left and start at a row. It throws unless they end at the chunk's last row. */
+    static List<PageLocation> walkToEnd(StoredFile file, PageStream pages) {
+        List<PageLocation> locations = pages.chunk().leaf().maxRepetition() == 0
+                ? byHeaders(pages, file.store().distance().reads().maxGapBytes())
+                : byLevels(pages);
+        if (pages.rowsSeen() != pages.chunk().rows() || pages.hasPageLeftOver()) {
+            throw otherRows(pages);
+        }
+        return locations;
+    }
+
+    private static DamagedObjectException otherRows(PageStream pages) {
+        return pages.damaged("it has other rows than its footer says", null);
+    }
+
+    private static List<PageLocation> byHeaders(PageStream pages, int worthSkippingBytes) {
         List<PageLocation> locations = new ArrayList<>();
-        window.readInStepsOf(pages.chunk().length() <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
+        pages.readInStepsOf(pages.chunk().length() <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
         for (int firstRow = 0, length; (length = pages.skip()) >= 0; firstRow = pages.rowsSeen()) {
             if (pages.rowsSeen() > firstRow) {
                 locations.add(new PageLocation(pages.pageStart(), 0, firstRow));
@@ -67,15 +77,15 @@ record PageIndex(long[] starts, int[] firstRows) {
                         pages.chunk().length()
                                 * (pages.rowsSeen() - firstRow)
                                 / pages.chunk().rows());
-                window.readInStepsOf(likelyLength <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
+                pages.readInStepsOf(likelyLength <= worthSkippingBytes ? BULK_READ_BYTES : HEADER_READ_BYTES);
             }
         }
         return locations;
     }
 
-    private static List<PageLocation> byLevels(PageStream pages, Window window) {
+    private static List<PageLocation> byLevels(PageStream pages) {
         List<PageLocation> locations = new ArrayList<>();
-        window.readInStepsOf(BULK_READ_BYTES);
+        pages.readInStepsOf(BULK_READ_BYTES);
         for (int firstRow = 0; pages.next(); firstRow = pages.rowsSeen()) {
             // Old writers let a row run on into the next page.
             if (pages.page().repetition(0) == 0) {
@@ -88,6 +98,11 @@ record PageIndex(long[] starts, int[] firstRows) {
     int spanOf(int row) {
         int found = Arrays.binarySearch(firstRows, row);
         return found >= 0 ? found : -found - 2;
+    }
+
+    boolean hasSpan(long start, int firstRow, int endRow) {
+        int span = spanOf(firstRow);
+        return starts[span] == start && firstRows[span] == firstRow && firstRows[span + 1] == endRow;
     }
 
     long sizeInBytes() {

@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.read;
 
 import io.tidemark.core.Allowance;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.IntPredicate;
@@ -14,6 +15,7 @@ public final class RowScan implements Iterator<Object[]> {
     private final IntPredicate unwanted;
     private int position;
     private Cursor[] cursors = {};
+    private Cursor[] ofLists = {};
     private int rowsLeftInGroup;
     private int rowsToPassOver;
 
@@ -35,8 +37,11 @@ public final class RowScan implements Iterator<Object[]> {
         }
         if (rowsLeftInGroup == 0) {
             cursors = new Cursor[0];
+            ofLists = cursors;
             GroupScan.OpenGroup group = groups.next();
+            groups.checkRowsOfPages(group);
             cursors = group.columns().stream().map(Cursor::new).toArray(Cursor[]::new);
+            ofLists = Arrays.stream(cursors).filter(Cursor::repeats).toArray(Cursor[]::new);
             rowsLeftInGroup = group.rows();
         }
         Object[] row = NO_VALUES;
@@ -44,6 +49,9 @@ public final class RowScan implements Iterator<Object[]> {
             rowsToPassOver++;
         } else {
             passOverUnwanted();
+            for (Cursor cursor : ofLists) {
+                cursor.requireRowStart();
+            }
             row = projection.readRow(cursors);
         }
         if (--rowsLeftInGroup == 0) {

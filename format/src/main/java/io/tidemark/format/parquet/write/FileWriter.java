@@ -31,7 +31,7 @@ import org.apache.parquet.format.Util;
 
 /** Lays out a file: the chunks as they come, then all the offset indexes together, then the footer. */
 public final class FileWriter {
-    private static final String CREATED_BY = "tidemark version 0.4.0";
+    private static final String CREATED_BY = "tidemark version 0.5.0";
     private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
     private static final long FOOTER_BYTES_PER_CHUNK = 1 << 10;
 

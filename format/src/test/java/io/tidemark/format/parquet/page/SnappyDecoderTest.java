@@ -3,12 +3,16 @@ package io.tidemark.format.parquet.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.format.fuzz.Damage;
+import io.tidemark.format.fuzz.Fuzz;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +78,27 @@ class SnappyDecoderTest {
             strings = {"", "85", "05 fcffffffff 61", "05 046162 0bffffffff", "05 046162 0a0000", "05 046162 0a0300"})
     void refusesImpossibleLengthsAndDistances(String stream) {
         assertThatIOException().isThrownBy(() -> decompress(hex(stream), 5));
+    }
+
+    @Test
+    void agreesWithTheLibraryOnOddAndDamagedStreams() throws InterruptedException {
+        Fuzz.run("Snappy", 3_000, (fuzz, random) -> {
+            byte[] plain = madeUp(random, 1 + random.nextInt(random.nextInt(100) == 0 ? 140_000 : 1_000));
+            byte[] sound = random.nextBoolean() ? Snappy.compress(plain) : LooseFile.oddSnappy(plain, random);
+            assertThat(Arrays.mismatch(Snappy.uncompress(sound), plain)).isEqualTo(-1);
+            byte[] stream = random.nextInt(4) == 0 ? sound : Damage.of(sound, random);
+            boolean valid = Snappy.isValidCompressedBuffer(stream) && Snappy.uncompressedLength(stream) == plain.length;
+
+            Optional<ByteBuffer> ours = fuzz.read("stream", () -> {
+                try {
+                    return ByteBuffer.wrap(decompress(stream, plain.length));
+                } catch (IOException e) {
+                    throw new DamagedObjectException("stream", e.getMessage());
+                }
+            });
+            assertThat(ours)
+                    .isEqualTo(valid ? Optional.of(ByteBuffer.wrap(Snappy.uncompress(stream))) : Optional.empty());
+        });
     }
 
     @Test

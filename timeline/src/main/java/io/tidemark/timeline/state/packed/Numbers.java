@@ -3,6 +3,7 @@ package io.tidemark.timeline.state.packed;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -29,7 +30,7 @@ public final class Numbers {
         count = bytes.getInt();
         base = bytes.getLong();
         slope = bytes.get();
-        width = bytes.get();
+        width = (byte) Objects.checkIndex(bytes.get(), Long.SIZE + 1);
         start = bytes.position();
         bytes.position(start + length(count, width));
     }

@@ -1,0 +1,245 @@
+package io.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.iceberg.metadata.IcebergSchemas;
+import io.tidemark.store.ObjectStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.types.Types;
+
+/** Has a node store each kind of object that outlasts a stop. */
+final class StoredClusterMaker {
+    static final int MANY_FILES = 1025;
+    static final String SMALL_STEPS = "--set page_files=128";
+
+    private static final long CENTURY_SECONDS = Duration.ofDays(36_500).toSeconds();
+    private static final String SMALL_UNITS = "--set page_files=2 --set receipts_per_run=4 --set checkpoint_slots=8"
+            + " --set upkeep_millis=3600000 --set digest_millis=100";
+    private static final Schema PARCELS = new Schema(
+            List.of(required(1, "id", Types.LongType.get()), optional(2, "postcode", Types.StringType.get())),
+            Set.of(1));
+    private static final Schema POSITIONS =
+            new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
+
+    private final StoredCluster cluster;
+    private final ObjectStore lake;
+    private String url;
+    private Shell shell;
+
+    StoredClusterMaker(StoredCluster cluster) {
+        this.cluster = cluster;
+        this.lake = cluster.bucket("lake");
+    }
+
+    void make() throws IOException, InterruptedException {
+        start("--data-store s3://data --data-store s3://lost " + SMALL_UNITS);
+        followDelta();
+        cluster.stopNode();
+        cluster.bucket("lost").delete(cluster.objects("lost"));
+        cluster.runWithNoNode("retire-store s3://lost --store s3://main");
+        cluster.runWithNoNode("restored s3://main");
+
+        start(SMALL_UNITS);
+        writeParcels();
+        followIceberg();
+        keepADroppedTable();
+        cluster.stopNode();
+
+        start(SMALL_STEPS + " --set open_tables=1 --set idle_millis=100");
+        shell.ok("repair delta");
+        importManyFiles();
+        Site.eventually()
+                .pollInterval(Duration.ofSeconds(2))
+                .until(() -> !shell.ok("table show delta --json").json().hasNonNull("sequencer"));
+        mapALargeFileAndBeginABuild();
+        cluster.stopNode();
+    }
+
+    private void start(String options) throws IOException {
+        url = cluster.startNode(options);
+        shell = cluster.shell(url);
+    }
+
+    private void followDelta() throws IOException {
+        Path example = Path.of("../examples/delta");
+        try (Stream<Path> files = Files.walk(example)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                lake.put("delta/" + example.relativize(file), Files.readAllBytes(file));
+            }
+        }
+        shell.ok("follow delta --delta s3://lake/delta --retain 36500d");
+        shell.ok("index create delta postcode");
+    }
+
+    private void writeParcels() {
+        try (TidemarkClient client =
+                TidemarkClient.builder(List.of(URI.create(url))).build()) {
+            // The command cannot set how long request ids are remembered.
+            client.post(
+                    "/v1/tables",
+                    Map.of(
+                            "name",
+                            "parcels",
+                            "columns",
+                            List.of(Map.of("name", "id", "type", "long"), Map.of("name", "postcode", "type", "string")),
+                            "key",
+                            List.of("id"),
+                            "retain_seconds",
+                            CENTURY_SECONDS,
+                            "request_seconds",
+                            CENTURY_SECONDS,
+                            "erase_seconds",
+                            CENTURY_SECONDS));
+            client.table("parcels").markGuessed(List.of("id"));
+        }
+        shell.ok("index create parcels id");
+        shell.ok("index create parcels lower(postcode) --name covering --include id");
+        for (int step = 0; step < 12; step++) {
+            shell.ok(
+                    "write parcels - --format csv --request-id step" + step,
+                    "id,postcode\n%d,P%d\n".formatted(step % 4, step));
+        }
+        shell.ok("delete parcels --key 0");
+        shell.ok("delete parcels --column postcode P9 --request-id deletion");
+        shell.ok("clean parcels");
+    }
+
+    private void followIceberg() throws IOException {
+        try (InMemoryCatalog catalog = new InMemoryCatalog()) {
+            catalog.initialize("lake", Map.of("warehouse", "s3://lake/warehouse"));
+            catalog.createNamespace(Namespace.of("db"));
+            Table source = catalog.createTable(TableIdentifier.of("db", "parcels"), PARCELS);
+            DataFile first = dataFile("first", LongStream.range(0, 1000).mapToObj(id -> new Object[] {id, "P" + id}));
+            source.newAppend().appendFile(first).commit();
+            publish(source, 1);
+            shell.ok("follow iceberg lake.db.parcels --retain 36500d");
+            shell.ok("index status iceberg tidemark_key --wait");
+            shell.ok("index create iceberg postcode");
+
+            source.newRowDelta()
+                    .addRows(dataFile("second", Stream.<Object[]>of(new Object[] {1L, "moved"})))
+                    .addDeletes(deletes("keys", PARCELS.select("id"), 1L)
+                            .ofEqualityDeletes(1)
+                            .build())
+                    .addDeletes(deletes("positions", POSITIONS, first.location(), 2L)
+                            .ofPositionDeletes()
+                            .build())
+                    .commit();
+            publish(source, 2);
+            shell.ok("index verify iceberg postcode");
+        }
+    }
+
+    private DataFile dataFile(String name, Stream<Object[]> rows) {
+        ParquetSource file = write(name, PARCELS, rows);
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(file.location())
+                .withFileSizeInBytes(file.size())
+                .withRecordCount(file.rows())
+                .build();
+    }
+
+    private FileMetadata.Builder deletes(String name, Schema schema, Object... row) {
+        ParquetSource file = write(name, schema, Stream.<Object[]>of(row));
+        return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+                .withPath(file.location())
+                .withFileSizeInBytes(file.size())
+                .withRecordCount(file.rows());
+    }
+
+    private ParquetSource write(String name, Schema schema, Stream<Object[]> rows) {
+        String key = "warehouse/db/parcels/data/" + name + ".parquet";
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ParquetWriter writer = new ParquetWriter(IcebergSchemas.columnsOf(schema), bytes);
+        rows.forEach(writer::write);
+        ParquetSource file = writer.finish("s3://lake/" + key);
+        lake.put(key, bytes.toByteArray());
+        return file;
+    }
+
+    /** Copies the table's metadata to where a Hadoop catalog looks for it. */
+    private void publish(Table source, int version) throws IOException {
+        for (String location : Stream.concat(
+                        Stream.of(source.currentSnapshot().manifestListLocation()),
+                        source.currentSnapshot().allManifests(source.io()).stream()
+                                .map(ManifestFile::path))
+                .toList()) {
+            try (InputStream file = source.io().newInputFile(location).newStream()) {
+                lake.put(location.substring("s3://lake/".length()), file.readAllBytes());
+            }
+        }
+        String metadata = TableMetadataParser.toJson(
+                ((HasTableOperations) source).operations().current());
+        lake.put("warehouse/db/parcels/metadata/v" + version + ".metadata.json", metadata.getBytes(UTF_8));
+    }
+
+    private void keepADroppedTable() throws IOException, InterruptedException {
+        shell.ok("table create dropped id:long");
+        shell.ok("write dropped - --format csv", "id\n1\n");
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest drop = HttpRequest.newBuilder(URI.create(url + "/iceberg/v1/namespaces/default/tables/dropped"))
+                    .DELETE()
+                    .build();
+            assertThat(http.send(drop, BodyHandlers.discarding()).statusCode()).isEqualTo(204);
+        }
+    }
+
+    private void importManyFiles() {
+        IntStream.range(0, MANY_FILES)
+                .parallel()
+                .forEach(id -> lake.put("many/" + id + ".parquet", PlainFile.of(id, id)));
+        shell.ok("table create unfinished id:long");
+        lake.put("many/5.parquet", new byte[100]);
+        shell.fails(2, "import unfinished s3://lake/many", "5.parquet");
+        lake.put("many/5.parquet", PlainFile.of(5, 5));
+        shell.ok("import many s3://lake/many");
+        shell.ok("index create many id");
+        shell.ok("clean many");
+    }
+
+    private void mapALargeFileAndBeginABuild() {
+        byte[] large = PlainFile.of(1, 600_000);
+        // Zeros take no room in the saved file.
+        Arrays.fill(large, 1000, large.length - 1000, (byte) 0);
+        lake.put("large.parquet", large);
+        shell.ok("import large s3://lake/large.parquet");
+        shell.ok("repair large --digest");
+        shell.ok("map large");
+        shell.ok("index create large id --max-rows-per-second 1 --detach");
+    }
+}
