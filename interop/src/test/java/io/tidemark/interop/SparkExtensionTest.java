@@ -250,34 +250,22 @@ class SparkExtensionTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"scattered, 2, ''", "one_day, 2, PARTITIONED BY (day)", "one_day_v3, 3, PARTITIONED BY (day)"})
-    void severalTasksWriteTheDeleteFilesOfScatteredRowsAndNoMoreFiles(String name, int version, String partitions) {
-        String table = "lake.db." + name;
+    @Test
+    void severalTasksWriteTheDeleteFilesOfScatteredRowsAndNoMoreFiles() {
         both("SET spark.sql.adaptive.enabled=true");
-        both(
-                "CREATE TABLE %s USING iceberg %s TBLPROPERTIES ('format-version'='%d', %s) AS SELECT id, 0 v, 7 day FROM range(0, 2000, 1, 20)"
-                        .formatted(
-                                table,
-                                partitions,
-                                version,
-                                ON_READ
-                                        + ", 'write.distribution-mode'='none', 'write.merge.distribution-mode'='hash'"));
+        both("CREATE TABLE lake.db.scattered USING iceberg TBLPROPERTIES (" + ON_READ
+                + ") AS SELECT id, 0 v FROM range(0, 2000, 1, 20)");
         cluster.client
-                .follow(name, "lake", "db." + name, null)
+                .follow("scattered", "lake", "db.scattered", null)
                 .createIndex(IndexDefinition.of("id", "id"))
                 .awaitReady();
-        for (int step : List.of(70, 71)) {
-            awaitHelp(extended, table);
-            String merge =
-                    "MERGE INTO %s t USING (SELECT id * %d id, 1 v, 7 day FROM range(40)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
-                            .formatted(table, step);
-            assertThat(extended.sql("EXPLAIN " + merge).rows().toString())
-                    .containsPattern("_file#.*REPARTITION_BY_NUM");
-            both(merge);
-        }
-        both("SELECT * FROM " + table);
-        both("SELECT content, record_count FROM " + table + ".files");
+        awaitHelp(extended, "lake.db.scattered");
+        String merge =
+                "MERGE INTO lake.db.scattered t USING (SELECT id * 70 id, 1 v FROM range(40)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *";
+        assertThat(extended.sql("EXPLAIN " + merge).rows().toString()).contains("REPARTITION_BY_NUM");
+        both(merge);
+        both("SELECT * FROM lake.db.scattered");
+        both("SELECT content, record_count FROM lake.db.scattered.files");
     }
 
     @Test
@@ -291,21 +279,6 @@ class SparkExtensionTest {
         String query = "SELECT id FROM tidemark.default.served WHERE id = hash(7L)";
         assertThat(both(query)).hasSize(1);
         assertThat(explain(extended, query)).contains("copies of the rows");
-    }
-
-    @Test
-    void aLimitScansForAFrequentValue() {
-        both("CREATE TABLE lake.db.frequent USING iceberg AS SELECT id % 3000 id FROM range(3000000)");
-        cluster.client
-                .follow("frequent", "lake", "db.frequent", null)
-                .createIndex(IndexDefinition.of("id", "id"))
-                .awaitReady();
-        awaitHelp(extended, "lake.db.frequent");
-        String query = "SELECT id > 0 FROM lake.db.frequent WHERE id IN ";
-        assertThat(explain(extended, query + "(5, 6)")).contains("index id: 2000 rows");
-        assertThat(explain(extended, query + "(5, 6) LIMIT 3")).contains("no index: Too many");
-        assertThat(explain(extended, query + "(5) LIMIT 3")).contains("index id: 1000 rows");
-        assertThat(both(query + "(5, 6) LIMIT 3")).hasSize(3);
     }
 
     @Test

@@ -9,9 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +20,6 @@ public final class ImportPolicy {
     private final List<String> own;
     private final @Nullable Predicate<String> namedByCatalogs;
     private final Consumer<String> veto;
-    private final @Nullable Map<Path, Path> realFolders;
 
     /** Links in these places are resolved once, here. {@code own} wins over {@code allowed}. */
     public ImportPolicy(List<URI> allowed, List<URI> own) {
@@ -30,34 +27,23 @@ public final class ImportPolicy {
         this.own = own.stream().map(ImportPolicy::place).toList();
         this.namedByCatalogs = null;
         this.veto = location -> {};
-        this.realFolders = null;
     }
 
-    private ImportPolicy(
-            ImportPolicy forImports,
-            @Nullable Predicate<String> namedByCatalogs,
-            Consumer<String> veto,
-            @Nullable Map<Path, Path> realFolders) {
+    private ImportPolicy(ImportPolicy forImports, @Nullable Predicate<String> namedByCatalogs, Consumer<String> veto) {
         this.allowed = forImports.allowed;
         this.own = forImports.own;
         this.namedByCatalogs = namedByCatalogs;
         this.veto = veto;
-        this.realFolders = realFolders;
     }
 
     /** For the files of followed tables, whose keys may have doubled slashes, and which may lie in further places. */
     public ImportPolicy forSources(Predicate<String> alsoAllowed) {
-        return new ImportPolicy(this, alsoAllowed, veto, realFolders);
+        return new ImportPolicy(this, alsoAllowed, veto);
     }
 
     /** For one caller. The veto is given each location that {@link #check} would return, and may throw. */
     public ImportPolicy withVeto(Consumer<String> ofCaller) {
-        return new ImportPolicy(this, namedByCatalogs, ofCaller, realFolders);
-    }
-
-    /** It follows the links to each folder only once, since that takes a system call for each name. So do not keep it. */
-    public ImportPolicy forOneList() {
-        return new ImportPolicy(this, namedByCatalogs, veto, new ConcurrentHashMap<>());
+        return new ImportPolicy(this, namedByCatalogs, ofCaller);
     }
 
     /**
@@ -82,9 +68,9 @@ public final class ImportPolicy {
 
     private Optional<String> spelling(String uri) {
         return namedByCatalogs != null && Locations.isS3Uri(uri)
-                ? canonical(S3Address.withSingleSlashes(uri), null)
+                ? canonical(S3Address.withSingleSlashes(uri))
                         .map(checked -> S3Address.ofFile(uri).location())
-                : canonical(uri, realFolders);
+                : canonical(uri);
     }
 
     private boolean isAllowed(String location) {
@@ -118,8 +104,7 @@ public final class ImportPolicy {
                 && (Locations.isFileUri(location) || store.stat(location).isPresent())) {
             return List.of(FolderContents.keepingPartitions(asNamed(uri), location));
         }
-        return new FolderContents(store, forOneList(), Locations.asFolder(location))
-                .files(Locations.asFolder(asNamed(uri)));
+        return new FolderContents(store, this, Locations.asFolder(location)).files(Locations.asFolder(asNamed(uri)));
     }
 
     /** One message for all that is not allowed, so that it tells nothing about what exists elsewhere. */
@@ -133,12 +118,12 @@ public final class ImportPolicy {
     }
 
     private static String place(URI address) {
-        return Locations.asFolder(canonical(StoreConfig.address(address).toString(), null)
+        return Locations.asFolder(canonical(StoreConfig.address(address).toString())
                 .orElseThrow(
                         () -> ErrorCode.INVALID.error("Invalid place " + address + ": its path cannot be followed")));
     }
 
-    private static Optional<String> canonical(String uri, @Nullable Map<Path, Path> realFolders) {
+    private static Optional<String> canonical(String uri) {
         if (Locations.isS3Uri(uri)) {
             S3Address address = S3Address.parse(uri);
             if (address.endpoint() != null) {
@@ -153,25 +138,10 @@ public final class ImportPolicy {
             }
         }
         try {
-            return Optional.of(
-                    withoutLinks(path.normalize(), realFolders).toUri().toString());
+            return Optional.of(withoutLinks(path.normalize()).toUri().toString());
         } catch (IOException e) {
             return Optional.empty();
         }
-    }
-
-    private static Path withoutLinks(Path path, @Nullable Map<Path, Path> realFolders) throws IOException {
-        Path folder = path.getParent();
-        if (realFolders == null || folder == null) {
-            return withoutLinks(path);
-        }
-        Path realFolder = realFolders.get(folder);
-        if (realFolder == null) {
-            realFolder = withoutLinks(folder);
-            realFolders.put(folder, realFolder);
-        }
-        Path file = realFolder.resolve(path.getFileName());
-        return Files.isSymbolicLink(file) ? withoutLinks(file) : file;
     }
 
     private static Path withoutLinks(Path path) throws IOException {

@@ -51,13 +51,7 @@ class ImportPolicyTest {
                 "file://" + lake + "//./%61%20b%2Bc.parquet",
                 link + "/a b+c.parquet");
         assertThat(spellings).map(policy::check).containsOnly(file.toUri().toString());
-        assertThat(spellings)
-                .map(policy.forOneList()::check)
-                .containsOnly(file.toUri().toString());
         Files.delete(file);
-        assertThat(spellings)
-                .map(policy.forOneList()::check)
-                .containsOnly(file.toUri().toString());
         assertThat(spellings).map(policy::check).containsOnly(file.toUri().toString());
     }
 
@@ -87,23 +81,6 @@ class ImportPolicyTest {
         Files.createSymbolicLink(lake.resolve("dangling"), base.resolve("other/absent"));
         Files.createSymbolicLink(lake.resolve("inward"), file("lake/store/tables/t/a"));
         assertFails(ErrorCode.INVALID, name, () -> policy.check("file://" + base + "/" + name));
-        ImportPolicy ofAList = policy.forOneList();
-        ofAList.check(lake + "/a");
-        assertFails(ErrorCode.INVALID, name, () -> ofAList.check("file://" + base + "/" + name));
-    }
-
-    @Test
-    void followsTheLinksToAFolderOnceForEachList() throws IOException {
-        Path link = Files.createSymbolicLink(
-                lake.resolve("latest"), file("lake/1/a").getParent());
-        ImportPolicy ofAList = policy.forOneList();
-        ofAList.check(link + "/a");
-        Files.delete(link);
-        Files.createSymbolicLink(link, file("other/b").getParent());
-
-        assertThat(ofAList.check(link + "/b"))
-                .isEqualTo(lake.resolve("1/b").toUri().toString());
-        assertFails(ErrorCode.INVALID, "--allow", () -> policy.forOneList().check(link + "/b"));
     }
 
     @ParameterizedTest

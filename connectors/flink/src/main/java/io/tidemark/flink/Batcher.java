@@ -11,22 +11,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Answers single keys by asking for many of those that are waiting at once. Flink limits how many wait. */
+/** Answers single keys by asking for all that are waiting at once. Flink limits how many wait. */
 final class Batcher<K, V> implements AutoCloseable {
     /** A server reads few blocks of one lookup at a time, so a slow store needs many. */
     static final int BATCHES_AT_ONCE = 16;
 
     static final int MOST_KEYS = 1024;
-
-    /** A server answers one lookup on one core, so the waiting keys are shared among this many. */
-    static final int SHARES = 8;
-
-    /** Below this, a request costs more than its keys. */
-    static final int SMALLEST_SHARE = 16;
 
     /** Far enough below a lookup's limit for the last key, and for escapes. */
     static final int MOST_CHARACTERS = 1 << 20;
@@ -39,7 +32,6 @@ final class Batcher<K, V> implements AutoCloseable {
     private final BlockingQueue<Waiting<K, V>> queue = new LinkedBlockingQueue<>();
     private final Function<Set<K>, Map<K, V>> finder;
     private final Function<K, Integer> characters;
-    private final AtomicInteger unanswered = new AtomicInteger();
     private final Object callbacks = new Object();
     private final ExecutorService threads =
             Executors.newFixedThreadPool(BATCHES_AT_ONCE, work -> new Thread(work, "tidemark-lookup"));
@@ -55,7 +47,6 @@ final class Batcher<K, V> implements AutoCloseable {
 
     CompletableFuture<V> find(K key) {
         CompletableFuture<V> answer = new SerialFuture<>(callbacks);
-        unanswered.incrementAndGet();
         queue.add(new Waiting<>(key, answer));
         return answer;
     }
@@ -83,15 +74,11 @@ final class Batcher<K, V> implements AutoCloseable {
         while (next != null) {
             batch.add(next);
             size += characters.apply(next.key());
-            next = batch.size() < share() && size < MOST_CHARACTERS
+            next = batch.size() < MOST_KEYS && size < MOST_CHARACTERS
                     ? queue.poll(GATHER_NANOS, TimeUnit.NANOSECONDS)
                     : null;
         }
         return batch;
-    }
-
-    private int share() {
-        return Math.min(MOST_KEYS, Math.max(SMALLEST_SHARE, unanswered.get() / SHARES));
     }
 
     private void answer(List<Waiting<K, V>> batch) {
@@ -101,6 +88,5 @@ final class Batcher<K, V> implements AutoCloseable {
         } catch (RuntimeException | Error failure) {
             batch.forEach(waiting -> waiting.answer().completeExceptionally(failure));
         }
-        unanswered.addAndGet(-batch.size());
     }
 }

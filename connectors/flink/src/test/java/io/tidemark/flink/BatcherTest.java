@@ -21,42 +21,29 @@ import org.junit.jupiter.api.Test;
 
 class BatcherTest {
     private final BlockingQueue<Set<Integer>> requests = new LinkedBlockingQueue<>();
-    private final Semaphore serverAnswers = new Semaphore(0);
+    private final CompletableFuture<Boolean> serverAnswers = new CompletableFuture<>();
 
     @Test
     void keysThatWaitShareOneRequestInWhichEachComesOnce() throws Exception {
-        assertThat(firstRequestFor(IntStream.range(0, 15).map(n -> n / 3), 1)).isEqualTo(5);
-    }
-
-    @Test
-    void manyKeysAreSharedAmongSeveralRequests() throws Exception {
-        assertThat(firstRequestFor(IntStream.range(0, 1000), 1)).isBetween(100, 150);
-    }
-
-    @Test
-    void soAreAsManyAsFlinkLetsWaitByDefault() throws Exception {
-        assertThat(firstRequestFor(IntStream.range(0, 100), 1)).isEqualTo(Batcher.SMALLEST_SHARE);
+        assertThat(requestsFor(IntStream.range(0, 1000).map(n -> n % 100), 1)).containsExactly(100);
     }
 
     @Test
     void aRequestHasLimitedKeys() throws Exception {
-        assertThat(firstRequestFor(IntStream.range(0, 2 * Batcher.SHARES * Batcher.MOST_KEYS), 1))
-                .isEqualTo(Batcher.MOST_KEYS);
+        assertThat(requestsFor(IntStream.rangeClosed(0, Batcher.MOST_KEYS), 1))
+                .containsExactlyInAnyOrder(Batcher.MOST_KEYS, 1);
     }
 
     @Test
     void aRequestHasLimitedText() throws Exception {
-        assertThat(firstRequestFor(IntStream.range(0, 5), Batcher.MOST_CHARACTERS / 2))
-                .isEqualTo(2);
+        assertThat(requestsFor(IntStream.range(0, 5), Batcher.MOST_CHARACTERS / 2))
+                .containsExactlyInAnyOrder(2, 2, 1);
     }
 
     @Test
     void aFailureReachesItsKeysAndEndsNoThread() {
-        try (Batcher<Integer, Integer> batcher = new Batcher<>(
-                keys -> {
-                    throw new IllegalStateException("away");
-                },
-                key -> 1)) {
+        serverAnswers.completeExceptionally(new IllegalStateException("away"));
+        try (Batcher<Integer, Integer> batcher = new Batcher<>(this::negate, key -> 1)) {
             for (int i = 0; i <= Batcher.BATCHES_AT_ONCE; i++) {
                 assertThatThrownBy(() -> batcher.find(1).get(1, TimeUnit.MINUTES))
                         .hasRootCauseMessage("away");
@@ -66,6 +53,7 @@ class BatcherTest {
 
     @Test
     void flinkNeverTakesTwoResultsAtOnce() {
+        serverAnswers.complete(true);
         Semaphore serializer = new Semaphore(1);
         try (Batcher<Integer, Collection<RowData>> batcher =
                 new Batcher<>(keys -> Map.of(1, List.of()), key -> Batcher.MOST_CHARACTERS)) {
@@ -90,8 +78,8 @@ class BatcherTest {
         }
     }
 
-    /** Returns the size of the first request for keys that arrive while every thread is busy. */
-    private int firstRequestFor(IntStream numbers, int characters) throws InterruptedException {
+    /** Returns the sizes of the requests for keys that arrive while every thread is busy. */
+    private List<Integer> requestsFor(IntStream numbers, int characters) throws InterruptedException {
         try (Batcher<Integer, Integer> batcher = new Batcher<>(this::negate, key -> characters)) {
             for (int i = 0; i < Batcher.BATCHES_AT_ONCE; i++) {
                 var unused = batcher.find(i);
@@ -100,17 +88,15 @@ class BatcherTest {
             List<Integer> keys = numbers.boxed().toList();
             List<CompletableFuture<Integer>> answers =
                     keys.stream().map(batcher::find).toList();
-            serverAnswers.release();
-            int size = requests.take().size();
-            serverAnswers.release(Batcher.BATCHES_AT_ONCE + keys.size());
+            serverAnswers.complete(true);
             assertThat(answers.stream().map(answer -> -answer.join()).toList()).isEqualTo(keys);
-            return size;
+            return requests.stream().map(Set::size).toList();
         }
     }
 
     private Map<Integer, Integer> negate(Set<Integer> keys) {
         requests.add(keys);
-        serverAnswers.acquireUninterruptibly();
+        serverAnswers.join();
         return keys.stream().collect(Collectors.toMap(key -> key, key -> -key));
     }
 }

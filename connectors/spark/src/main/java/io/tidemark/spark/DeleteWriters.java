@@ -1,23 +1,19 @@
 package io.tidemark.spark;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RebalancePartitions;
 import org.apache.spark.sql.catalyst.plans.logical.RepartitionByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import scala.Option;
 
 /**
  * A change that merges on read writes a delete file for each file that it touches. Spark sizes tasks by bytes, so it gives a few
- * scattered rows to one task, which writes hundreds of files in turn. More tasks, with each file in one, write the same files.
+ * scattered rows to one task, which writes hundreds of files in turn. More tasks on the same keys write the same files.
  */
 final class DeleteWriters {
     private static final int FILES_PER_TASK = 8;
@@ -25,7 +21,7 @@ final class DeleteWriters {
     private DeleteWriters() {}
 
     static LogicalPlan spread(LogicalPlan plan) {
-        if (!(plan instanceof WriteDelta write)) {
+        if (!(plan instanceof WriteDelta)) {
             return plan;
         }
         Set<String> files = new HashSet<>();
@@ -39,26 +35,17 @@ final class DeleteWriters {
         int tasks = Math.min(
                 files.size() / FILES_PER_TASK,
                 SparkSession.active().sparkContext().defaultParallelism());
-        boolean perFile = write.originalTable() instanceof DataSourceV2Relation target
-                && !"partition".equalsIgnoreCase(target.table().properties().get("write.delete.granularity"));
-        return tasks > 1 ? Scala.mapChildren(plan, query -> over(tasks, perFile, query)) : plan;
+        return tasks > 1 ? Scala.mapChildren(plan, query -> over(tasks, query)) : plan;
     }
 
-    private static LogicalPlan over(int tasks, boolean perFile, LogicalPlan query) {
+    private static LogicalPlan over(int tasks, LogicalPlan query) {
         if (query instanceof Sort sort && !sort.global()) {
-            return Scala.mapChildren(sort, child -> over(tasks, perFile, child));
+            return Scala.mapChildren(sort, child -> over(tasks, child));
         }
-        if (!(query instanceof RebalancePartitions rebalance)
-                || rebalance.partitionExpressions().isEmpty()) {
-            return query;
-        }
-        // Iceberg gives a task a whole partition. New rows have no file, so they still stay together.
-        List<Expression> keys = Stream.concat(
-                        Scala.list(rebalance.partitionExpressions()).stream(),
-                        Scala.list(query.output()).stream()
-                                .filter(column -> perFile && column.name().equals("_file")))
-                .distinct()
-                .toList();
-        return new RepartitionByExpression(Scala.seq(keys), rebalance.child(), Option.apply(tasks), Option.empty());
+        return query instanceof RebalancePartitions rebalance
+                        && rebalance.partitionExpressions().nonEmpty()
+                ? new RepartitionByExpression(
+                        rebalance.partitionExpressions(), rebalance.child(), Option.apply(tasks), Option.empty())
+                : query;
     }
 }

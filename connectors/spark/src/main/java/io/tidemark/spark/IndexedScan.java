@@ -21,19 +21,13 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.DynamicPruningSubquery;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import scala.Option;
 
 /** Asks Tidemark about one scan, and makes what replaces it. Whatever goes wrong, the scan stays as it was. */
 final class IndexedScan<F> {
-    /** On a scan that Spark would end after this many matches. */
-    static final TreeNodeTag<Integer> LIMIT = new TreeNodeTag<>("tidemark.limit");
-
     private static final Logger LOG = LoggerFactory.getLogger(IndexedScan.class);
-    private static final long ALWAYS_FETCHED = 1024;
 
     private final SourceScan<F> scan;
     private final List<Attribute> output;
@@ -85,7 +79,7 @@ final class IndexedScan<F> {
                     ? unchanged("no condition or join fits an index")
                     : scan.leaf();
         }
-        PlanRequest request = withinLimit(scan.request(filter.get()));
+        PlanRequest request = scan.request(filter.get());
         List<Attribute> stored = output.stream()
                 .filter(attribute -> scan.derived(attribute).isEmpty())
                 .toList();
@@ -107,16 +101,6 @@ final class IndexedScan<F> {
             return ofFiles(files, demands);
         }
         throw new NoIndex(((Plan.NoHelp) plan).message());
-    }
-
-    /** The more rows match, the longer they take to fetch, and the sooner a scan reaches its limit. */
-    private PlanRequest withinLimit(PlanRequest request) {
-        Option<Integer> limit = scan.leaf().getTagValue(LIMIT);
-        if (limit.isEmpty()) {
-            return request;
-        }
-        long even = (long) Math.sqrt(limit.get() * scan.bytes() / SourceScan.SCAN_BYTES_PER_ROW);
-        return request.withMaxRows(Math.max(even, ALWAYS_FETCHED));
     }
 
     private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands) {

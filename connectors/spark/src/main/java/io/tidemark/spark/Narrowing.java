@@ -16,7 +16,6 @@ import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
-import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.Rand;
@@ -37,7 +36,6 @@ import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Filter;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
-import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
@@ -58,13 +56,6 @@ final class Narrowing {
         if (seesHowItIsRead(plan) || dependsOnPartitions(plan)) {
             Scala.nodes(plan).forEach(node -> IndexedScan.leave(node, "the result depends on how the rows are read"));
             return plan;
-        }
-        if (plan instanceof LocalLimit limit && limit.limitExpr() instanceof Literal rows) {
-            LogicalPlan source = limit.child();
-            while (source instanceof Project || source instanceof Filter) {
-                source = source.children().head();
-            }
-            source.setTagValue(IndexedScan.LIMIT, (Integer) rows.value());
         }
         LogicalPlan node = Scala.mapChildren(plan, Narrowing::everywhere);
         if (node.subqueries().nonEmpty()) {

@@ -65,10 +65,8 @@ final class CommitLoader {
         this.catalog = commit.catalog();
         this.files = HashedNames.of(
                 catalog == null
-                        ? commit.files().stream()
-                                .map(leader.imports().forOneList()::check)
-                                .toList()
-                        : catalog.checkedLocations(table.id(), leader.imports().forOneList(), commit.files()));
+                        ? commit.files().stream().map(leader.imports()::check).toList()
+                        : catalog.checkedLocations(table.id(), leader.imports(), commit.files()));
         this.upload = new UploadName(state.instant(), node.scheduler().uniqueName());
         if (tokens.isEmpty() && files.isEmpty() && catalog == null) {
             throw ErrorCode.INVALID.error("Invalid commit: it has no parts and no files");

@@ -176,8 +176,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             return new Checked(commit, inDoubt ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED);
         }
         server.fileRoom().require(commit.files());
-        List<String> files =
-                commit.files().stream().map(policy.forOneList()::check).toList();
+        List<String> files = commit.files().stream().map(policy::check).toList();
 
         if (table.ledger()
                 .judge(new Ledger.Claim(commit.requestId(), List.of(), files))

@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Tick;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param addresses return each row's file id and position in place of its columns
  * @param maxLag how far a lookup of the latest instant may be behind a followed table's source
  * @param exactTimes a lookup is refused if it would cut the nanoseconds off a time that it fetches
- * @param arrival when the request came, if that was before this call. A lookup need see no commit that was acknowledged later.
  */
 public record ReadOptions(
         @Nullable Long at,
@@ -27,8 +25,7 @@ public record ReadOptions(
         boolean explain,
         Order order,
         Duration maxLag,
-        boolean exactTimes,
-        @Nullable Tick arrival) {
+        boolean exactTimes) {
     /** The order of a lookup's rows. Each is the same whenever an instant is read. */
     public enum Order {
         /** The index's if it covers the lookup, and else by address. */
@@ -45,7 +42,7 @@ public record ReadOptions(
 
     public static final long NO_LIMIT = Long.MAX_VALUE;
     public static final ReadOptions LATEST =
-            new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST, Duration.ZERO, false, null);
+            new ReadOptions(null, null, NO_LIMIT, null, false, false, Order.CHEAPEST, Duration.ZERO, false);
 
     public ReadOptions {
         if (limit < 0) {
@@ -65,19 +62,19 @@ public record ReadOptions(
     }
 
     public ReadOptions withAt(long instant) {
-        return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag, exactTimes, arrival);
+        return new ReadOptions(instant, columns, limit, after, addresses, explain, order, maxLag, exactTimes);
     }
 
     public ReadOptions withColumns(List<String> names) {
-        return new ReadOptions(at, names, limit, after, addresses, explain, order, maxLag, exactTimes, arrival);
+        return new ReadOptions(at, names, limit, after, addresses, explain, order, maxLag, exactTimes);
     }
 
     public ReadOptions withLimit(long rows) {
-        return new ReadOptions(at, columns, rows, after, addresses, explain, order, maxLag, exactTimes, arrival);
+        return new ReadOptions(at, columns, rows, after, addresses, explain, order, maxLag, exactTimes);
     }
 
     public ReadOptions withAfter(String page) {
-        return new ReadOptions(at, columns, limit, page, addresses, explain, order, maxLag, exactTimes, arrival);
+        return new ReadOptions(at, columns, limit, page, addresses, explain, order, maxLag, exactTimes);
     }
 
     public ReadOptions withAddresses() {
@@ -90,28 +87,23 @@ public record ReadOptions(
                 explain,
                 order == Order.CHEAPEST ? Order.ADDRESS : order,
                 maxLag,
-                exactTimes,
-                arrival);
+                exactTimes);
     }
 
     public ReadOptions withExplain() {
-        return new ReadOptions(at, columns, limit, after, addresses, true, order, maxLag, exactTimes, arrival);
+        return new ReadOptions(at, columns, limit, after, addresses, true, order, maxLag, exactTimes);
     }
 
     public ReadOptions withMaxLag(Duration lag) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, order, lag, exactTimes, arrival);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, order, lag, exactTimes);
     }
 
     /** By address, since the copies in a covering index are cut already. */
     public ReadOptions withExactTimes() {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, Order.ADDRESS, maxLag, true, arrival);
-    }
-
-    public ReadOptions withArrival(Tick tick) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, order, maxLag, exactTimes, tick);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, Order.ADDRESS, maxLag, true);
     }
 
     public ReadOptions withOrder(Order chosen) {
-        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen, maxLag, exactTimes, arrival);
+        return new ReadOptions(at, columns, limit, after, addresses, explain, chosen, maxLag, exactTimes);
     }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.state.TableState;
 import java.util.Set;
@@ -32,13 +31,7 @@ final class SpeculativeLookup {
 
     /** The answer on a fresh state. {@code worthwhile} tells whether the work on a known one is cheap to lose. */
     Answer answer(ReadOptions options, Predicate<TableState> worthwhile) {
-        Long named = options.namedInstant();
-        if (options.arrival() instanceof Tick arrival
-                && source.foundSince(arrival) instanceof TableState found
-                && (named == null || named <= found.instant())) {
-            return lookup.apply(found);
-        }
-        if (named != null) {
+        if (options.namedInstant() instanceof Long named) {
             return answerAt(named);
         }
         TableState fresh = source.fresh(() -> begin(worthwhile));

@@ -370,8 +370,7 @@ public final class TableReader {
                 options.explain(),
                 ReadOptions.Order.CHEAPEST,
                 options.maxLag(),
-                false,
-                options.arrival());
+                false);
         try (Answer answer = lookup(indexName, condition, addresses)) {
             long count = 0;
             for (; answer.hasNext(); answer.next()) {

@@ -1,6 +1,5 @@
 package io.tidemark.engine.lookup;
 
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.engine.verify.Surveyors;
@@ -31,11 +30,6 @@ public interface TableSource {
     /** Whether {@link #including} goes on without the store. */
     default boolean storeIsAway() {
         return false;
-    }
-
-    /** A state with every commit that was acknowledged before the tick, if another read has looked for one since. */
-    default @Nullable TableState foundSince(Tick tick) {
-        return null;
     }
 
     /** The newest state that is at hand, which may lack commits. */

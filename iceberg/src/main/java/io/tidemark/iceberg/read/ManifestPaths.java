@@ -25,8 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -44,16 +43,10 @@ import org.apache.iceberg.io.FileIO;
 record ManifestPaths(Storage context, TableState state, TableMetadata metadata, FileIO io) {
     private static final int PARALLEL_READS = 16;
     private static final double BYTES_READ_AT_ONCE = 32 << 20;
-    private static final String LOCAL = "file:///";
+    private static final Pattern PLAIN = Pattern.compile("file://(/[\\w=-][\\w=.-]*+)++");
     private static final List<String> FIELDS = List.of("file_path");
 
     private record Key(TablePaths origin, long comparedAt, String path, long length) implements CacheKey {}
-
-    private enum Chance {
-        AT_ITS_PLACE,
-        IN_RANGE,
-        OUT_OF_RANGE
-    }
 
     /** Empty if the snapshot lacks one of the files, or knows it by another name. */
     Optional<Set<ManifestFile>> listing(Snapshot snapshot, List<DataFile> files) {
@@ -72,8 +65,7 @@ record ManifestPaths(Storage context, TableState state, TableMetadata metadata, 
         List<DataFile> sought = files.stream()
                 .filter(file -> missing.containsKey(hashOf(file.source().location())))
                 .toList();
-        for (Iterator<List<ManifestFile>> turns =
-                        inTurns(unread, sought, byPlace(snapshot, sought)).iterator();
+        for (Iterator<List<ManifestFile>> turns = inTurns(unread, sought).iterator();
                 turns.hasNext() && !missing.isEmpty(); ) {
             List<ManifestFile> some = turns.next();
             Iterator<long[]> read = context.scheduler()
@@ -90,21 +82,7 @@ record ManifestPaths(Storage context, TableState state, TableMetadata metadata, 
 
     /** For a local file, {@link IcebergPaths#toUri} asks the file system whether it is a folder. */
     static String uriOf(String dataFile) {
-        return isPlainLocal(dataFile) ? dataFile : IcebergPaths.toUri(dataFile);
-    }
-
-    /** It runs for each entry of a manifest, where a regular expression would take longer than the decoding. */
-    private static boolean isPlainLocal(String path) {
-        boolean plain = path.startsWith(LOCAL) && !path.endsWith("/");
-        for (int at = LOCAL.length(); plain && at < path.length(); at++) {
-            char next = path.charAt(at);
-            plain = switch (next) {
-                case '/', '.' -> path.charAt(at - 1) != '/';
-                case '_', '=', '-' -> true;
-                default -> next <= 'z' && Character.isLetterOrDigit(next);
-            };
-        }
-        return plain;
+        return PLAIN.matcher(dataFile).matches() ? dataFile : IcebergPaths.toUri(dataFile);
     }
 
     /** The same snapshot with only these data manifests. Iceberg's planner takes no list of them in any other way. */
@@ -124,56 +102,19 @@ record ManifestPaths(Storage context, TableState state, TableMetadata metadata, 
                 });
     }
 
-    private List<List<ManifestFile>> inTurns(
-            List<ManifestFile> unread, List<DataFile> sought, Set<ManifestFile> likeliest) {
+    private List<List<ManifestFile>> inTurns(List<ManifestFile> unread, List<DataFile> sought) {
         Set<Provenance> origins = sought.stream()
                 .flatMap(file -> Stream.ofNullable(state.provenanceOf(file.id())))
                 .collect(Collectors.toSet());
-        Function<ManifestFile, Chance> chance = manifest -> origins.stream()
-                        .noneMatch(new ManifestRanges(manifest, metadata.spec(manifest.partitionSpecId()))::suggest)
-                ? Chance.OUT_OF_RANGE
-                : likeliest.contains(manifest) ? Chance.AT_ITS_PLACE : Chance.IN_RANGE;
-        return unread.stream()
-                .collect(Collectors.groupingBy(chance, TreeMap::new, Collectors.toList()))
-                .values()
-                .stream()
-                .flatMap(alike -> Groups.packed(
-                        alike, manifest -> Math.max(1.0 / PARALLEL_READS, manifest.length() / BYTES_READ_AT_ONCE))
+        Map<Boolean, List<ManifestFile>> byLikelihood = unread.stream()
+                .collect(Collectors.partitioningBy(manifest -> origins.stream()
+                        .anyMatch(new ManifestRanges(manifest, metadata.spec(manifest.partitionSpecId()))::suggest)));
+        return Stream.of(true, false)
+                .flatMap(likely -> Groups.packed(
+                        byLikelihood.getOrDefault(likely, List.of()),
+                        manifest -> Math.max(1.0 / PARALLEL_READS, manifest.length() / BYTES_READ_AT_ONCE))
                         .stream())
                 .toList();
-    }
-
-    /** A large commit has many manifests with the same ranges, but its files mostly got their ids in their order. */
-    private Set<ManifestFile> byPlace(Snapshot snapshot, List<DataFile> sought) {
-        Map<Long, List<ManifestFile>> byCommit =
-                snapshot.dataManifests(io).stream().collect(Collectors.groupingBy(ManifestFile::sequenceNumber));
-        Set<ManifestFile> guesses = new HashSet<>();
-        for (DataFile file : sought) {
-            if (state.provenanceOf(file.id()) instanceof Provenance origin) {
-                long place = file.id() - firstIdOf(origin.sequence(), file.id());
-                for (ManifestFile manifest : byCommit.getOrDefault(origin.sequence(), List.of())) {
-                    place -= SourceManifests.filesOf(manifest);
-                    if (place < 0) {
-                        guesses.add(manifest);
-                        break;
-                    }
-                }
-            }
-        }
-        return guesses;
-    }
-
-    private long firstIdOf(long sequence, long oneOfItsIds) {
-        long low = 0;
-        for (long high = oneOfItsIds; low < high; ) {
-            long middle = (low + high) >>> 1;
-            if (state.provenanceOf(middle) instanceof Provenance origin && origin.sequence() == sequence) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
     }
 
     /** Returns whether the manifest had any. */

@@ -72,12 +72,8 @@ record SourceManifests(Storage context, TableState follower, TableMetadata metad
     /** Far too many if a manifest does not say. */
     static long filesOf(Snapshot snapshot, FileIO io) {
         return snapshot.dataManifests(io).stream()
-                .mapToLong(SourceManifests::filesOf)
+                .mapToLong(manifest -> known(manifest.addedFilesCount()) + known(manifest.existingFilesCount()))
                 .sum();
-    }
-
-    static long filesOf(ManifestFile manifest) {
-        return known(manifest.addedFilesCount()) + known(manifest.existingFilesCount());
     }
 
     /** Whether its files fit, and none has deletes, which Iceberg's planner narrows by their bounds. */

@@ -52,8 +52,7 @@ final class FolderSource {
     /** @param listed the data files at the source */
     ForeignTable read(FooterSteps footers, TaskBoard board, String tableId, String source, List<String> listed) {
         String folder = policy.check(source).replaceFirst("/?$", "/");
-        List<String> locations =
-                listed.stream().map(policy.forOneList()::check).distinct().toList();
+        List<String> locations = listed.stream().map(policy::check).distinct().toList();
 
         // A named file, or those behind links. The folder's own logs have been looked for.
         LoggedFiles logged = new LoggedFiles(context, policy);

@@ -11,7 +11,6 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
-import io.tidemark.iceberg.metadata.IcebergPaths;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.FollowingBegun;
@@ -33,14 +32,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
@@ -95,21 +92,6 @@ class ManifestPathsTest {
     }
 
     @Test
-    void ofALargeCommitItReadsOnlyTheManifestAtTheFilesPlace() {
-        source.updateProperties()
-                .set(TableProperties.MANIFEST_TARGET_SIZE_BYTES, "1")
-                .commit();
-        append(IntStream.range(FILES, FILES + 1000).toArray());
-        assertThat(source.currentSnapshot().dataManifests(source.io())).hasSize(FILES + 4);
-
-        for (int place : List.of(249, 250, 999)) {
-            read.clear();
-            assertThat(listing(FILES + place).orElseThrow()).hasSize(1);
-            assertThat(read).hasSize(1);
-        }
-    }
-
-    @Test
     void afterARewriteOfTheManifestsItGoesByPartition() {
         source.rewriteManifests()
                 .clusterBy(file -> file.partition().get(0, Integer.class))
@@ -143,38 +125,18 @@ class ManifestPathsTest {
         assertThat(listing(7)).isEmpty();
     }
 
-    @Test
-    void aPathIsSpelledAsElsewhere() {
-        for (String path : List.of(
-                "file:///lake/day=1/a-b_9.parquet",
-                "file:///lake//a",
-                "file:////lake/a",
-                "file:///lake/./a",
-                "file:///lake/a b",
-                "file:///lake/a%20b",
-                "file:///lake/é",
-                "file:/lake/a",
-                "s3a://lake/a")) {
-            assertThat(ManifestPaths.uriOf(path)).isEqualTo(IcebergPaths.toUri(path));
-        }
-    }
-
-    private void append(int... files) {
-        AppendFiles commit = source.newFastAppend();
-        for (int file : files) {
-            commit.appendFile(DataFiles.builder(source.spec())
-                    .withPath(pathOf(file))
-                    .withPartitionPath("day=" + file % 4)
-                    .withFileSizeInBytes(9)
-                    .withRecordCount(1)
-                    .build());
-        }
-        commit.commit();
-        for (int file : files) {
-            followed.add(new SnapshotsFollowed.Added(
-                    new ParquetSource(pathOf(file), 9, "etag", 1, 0, 1, Binding.BY_FIELD_ID),
-                    new Provenance(source.currentSnapshot().sequenceNumber(), "0/1:" + file % 4)));
-        }
+    private void append(int file) {
+        source.newFastAppend()
+                .appendFile(DataFiles.builder(source.spec())
+                        .withPath(pathOf(file))
+                        .withPartitionPath("day=" + file % 4)
+                        .withFileSizeInBytes(9)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        followed.add(new SnapshotsFollowed.Added(
+                new ParquetSource(pathOf(file), 9, "etag", 1, 0, 1, Binding.BY_FIELD_ID),
+                new Provenance(source.currentSnapshot().sequenceNumber(), "0/1:" + file % 4)));
     }
 
     private static String pathOf(int file) {

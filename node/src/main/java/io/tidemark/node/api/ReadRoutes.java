@@ -100,7 +100,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         RowReply reply = new RowReply(exchange, scheduler);
         ReadTarget target = new ReadTarget(server, Paths.table(exchange));
         Duration maxLag = maxLag(request.integer("max_lag_ms", 0));
-        ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag).withArrival(exchange.arrival());
+        ReadOptions options = lookupOptions(target, request).withMaxLag(maxLag);
         boolean explain = options.explain();
         if ((explain || request.flag("count")) && reply.format() != MediaType.JSON) {
             throw ErrorCode.INVALID.error("Invalid lookup: count and explain come only as JSON");

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.node.access.Principal;
 import java.io.IOException;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes each request past the guard and the limits to its route. */
 final class Dispatcher extends Handler.Abstract {
     static final String ROUTE_NAME = "tidemark.route";
-    static final String ARRIVAL = "tidemark.arrival";
 
     private static final Duration[] LATENCY_BUCKETS = LongStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000)
             .mapToObj(Duration::ofMillis)
@@ -95,7 +93,6 @@ final class Dispatcher extends Handler.Abstract {
             AuthorizedRequest visit =
                     new AuthorizedRequest(request, route.open() ? Principal.STRANGER : guard.identify(request));
             visit.require(route.access());
-            request.setAttribute(ARRIVAL, Tick.now());
             CompletableFuture<Boolean> place = admission.seekPlace(route.lane());
             if (place.isDone()) {
                 answer(match, place.join(), visit, response, callback);

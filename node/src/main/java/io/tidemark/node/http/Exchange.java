@@ -2,7 +2,6 @@ package io.tidemark.node.http;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
-import io.tidemark.core.Tick;
 import io.tidemark.node.access.Access;
 import java.io.IOException;
 import java.io.InputStream;
@@ -64,11 +63,6 @@ public final class Exchange {
 
     public String method() {
         return request.getMethod();
-    }
-
-    /** When the request came, which was before it waited for a place. */
-    public Tick arrival() {
-        return (Tick) request.getAttribute(Dispatcher.ARRIVAL);
     }
 
     String clientAddress() {

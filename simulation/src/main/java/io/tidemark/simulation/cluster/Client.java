@@ -2,7 +2,6 @@ package io.tidemark.simulation.cluster;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
@@ -314,13 +313,8 @@ public final class Client {
 
     private Reply readPage(@Nullable Question question, ReadOptions options, Duration dawdling) {
         return ask("read", (server, host) -> {
-            ReadOptions arrived = options.arrival() == null ? options.withArrival(Tick.now()) : options;
-            // It waits for a place.
-            if (question != null && dawdling.isPositive()) {
-                host.sleep(dawdling.dividedBy(20));
-            }
             TableReader reader = readerOn(server);
-            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, arrived), () -> {
+            return Reply.drain(question == null ? reader.scan(options) : question.ask(reader, options), () -> {
                 if (dawdling.isPositive()) {
                     host.sleep(dawdling);
                 }

@@ -17,16 +17,6 @@ final class PanelMutations {
                     new Edit("Timeline", "announce(from.slot() + batches.size())", "announce(0)"),
                     new Edit("Timeline", "announce(reached.slot() + batches.size())", "announce(0)")),
             new Mutation(
-                    "roll-call-after-arrival",
-                    "A queued lookup goes only by a roll call that began after it came",
-                    "Go by the last one",
-                    new Edit("LogEnd", "began.compareTo(tick) > 0", "began.compareTo(tick) != 0")),
-            new Mutation(
-                    "reading-after-arrival",
-                    "A queued lookup goes only by a reading of the log that began after it came",
-                    "Go by the last one",
-                    new Edit("Timeline", "readings.higherEntry(tick)", "readings.lastEntry()")),
-            new Mutation(
                     "whole-panel",
                     "A read hears from every panelist",
                     "Do without those that are silent",

@@ -29,8 +29,6 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
-import io.tidemark.timeline.change.FollowingTroubled;
-import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -77,7 +75,7 @@ class IdleTablesTest {
             int threadsOfNoTable = threads();
             followAndRest();
 
-            assertThat(looksInEachOf(16)).containsOnly((long) TABLES);
+            assertThat(growthInFourCycles(source::looks)).isBetween(4L * TABLES - 1, 4L * TABLES + 1);
             assertThat(growthInFourCycles(() -> pings)).isZero();
             assertThat(growthInFourCycles(this::storeRequests)).isLessThan(requestsOfNoTable + TABLES / 2);
             assertThat(threads()).isLessThan(threadsOfNoTable + TABLES / 4);
@@ -97,27 +95,6 @@ class IdleTablesTest {
             assertThat(growthInFourCycles(source::looks)).isBetween(3L * TABLES, 4L * TABLES);
             assertThat(growthInFourCycles(() -> pings)).isBetween(1L, 2 * 5 * 4 * CYCLE.toSeconds());
             assertThat(threads()).isLessThan(threadsOfNoTable + TABLES / 4);
-        });
-    }
-
-    @Test
-    void aSequencerKeepsNoThreadAfterItsFenceNorForARecordThatCanWait() {
-        tell(() -> {
-            follow(1);
-            List.of("a", "b").forEach(this::kill);
-            int threadsBefore = user.threads();
-            Timeline timeline = new Timeline(new TableLog(objects, ids.getFirst()), user);
-
-            Sequencer sequencer = Sequencer.takeOver(timeline, user, timeline.fresh(), "c");
-            user.sleep(Duration.ofMillis(500));
-            assertThat(user.threads()).isEqualTo(threadsBefore);
-
-            CompletableFuture<?> recorded = sequencer.submit(new FollowingTroubled("away"), Duration.ofMillis(900));
-            user.sleep(Duration.ofMillis(500));
-            assertThat(user.threads()).isEqualTo(threadsBefore);
-            assertThat(recorded).isNotDone();
-            user.sleep(Duration.ofMillis(500));
-            assertThat(recorded).isCompleted();
         });
     }
 
@@ -277,25 +254,6 @@ class IdleTablesTest {
         return ids.stream()
                 .map(id -> new Timeline(new TableLog(objects, id), user).fresh().state())
                 .toList();
-    }
-
-    /** A look comes up to a tick after its turn, so the cycles begin in the middle of a spell with none. */
-    private List<Long> looksInEachOf(int cycles) {
-        Duration spell = Duration.ofSeconds(2);
-        long startNanos = user.nanoTime();
-        long before;
-        do {
-            assertThat(user.since(startNanos)).isLessThan(CYCLE);
-            before = source.looks();
-            user.sleep(spell);
-        } while (source.looks() > before);
-        List<Long> counts = new ArrayList<>();
-        for (int cycle = 0; cycle < cycles; cycle++) {
-            user.sleep(cycle == 0 ? CYCLE.minus(spell.dividedBy(2)) : CYCLE);
-            counts.add(source.looks() - before);
-            before = source.looks();
-        }
-        return counts;
     }
 
     private long growthInFourCycles(LongSupplier count) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.Clean;
@@ -84,23 +83,6 @@ class PanelTest {
     }
 
     @Test
-    void aWritersLookAtTheTableDoesNotWaitForAWorkerThatCollectsGarbage() {
-        tell(1, story -> {
-            List<Call> requests = new ArrayList<>();
-            watchStore(story, call -> call.subject().matches("(log|witness)/.*"), requests);
-            story.client.through(story.cluster.sequencer());
-            story.client.ask("look", (server, _) -> {
-                // For less than the panel's patience, after which any read would go to the store.
-                story.cluster.machines().stream()
-                        .filter(node -> node.name().startsWith("worker"))
-                        .forEach(worker -> worker.process().pauseFor(Duration.ofMillis(60)));
-                return server.table(story.state().name());
-            });
-            assertThat(requests).isNotEmpty();
-        });
-    }
-
-    @Test
     void aFollowerGetsNewSlotsFromTheSequencer() {
         tell(2, story -> {
             Machine follower = followerIn(story);
@@ -114,64 +96,6 @@ class PanelTest {
             story.write(row(1, "new"));
             assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("new");
             assertThat(requests).isEmpty();
-        });
-    }
-
-    @Test
-    void aQueuedLookupGoesByAReadingOfTheStoreThatBeganAfterItCameAndByNoOther() {
-        tell(3, story -> {
-            Machine follower = followerIn(story);
-            story.cluster.machines().forEach(other -> cut(story, follower.name(), other.name()));
-            story.client.through(story.cluster.sequencer());
-            story.write(row(1, "new"));
-            ReadOptions queued = ReadOptions.LATEST.withArrival(Tick.now());
-            tagsOn(story, follower, ReadOptions.LATEST);
-            cut(story, follower.name(), Call.STORE);
-            ReadOptions later = ReadOptions.LATEST.withArrival(Tick.now());
-
-            assertThat(tagsOn(story, follower, queued)).containsExactly("new");
-            assertThat(Client.succeeds(() -> tagsOn(story, follower, later))).isFalse();
-        });
-    }
-
-    @Test
-    void theFirstLookupAfterTheSequencersDeathListsNoCheckpoints() {
-        tell(3, story -> {
-            Machine follower = followerIn(story);
-            List<Call> requests = new ArrayList<>();
-            watchStore(story, call -> call.from().equals(follower.name()), requests);
-            story.cluster.sequencer().crash();
-
-            assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("old");
-            assertThat(requests)
-                    .anyMatch(call -> call.subject().contains("/slots/"))
-                    .noneMatch(call -> call.subject().contains("/checkpoints/"));
-        });
-    }
-
-    @Test
-    void aPanelThatBeginsWhileTheSequencerIsSilentSeeksItsLeasesBeforeTheTakeover() {
-        tell(2, story -> {
-            Machine follower = followerIn(story);
-            story.cluster
-                    .faults()
-                    .refuse(
-                            call -> call.subject().contains("@panel"),
-                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
-                            Duration.ofMillis(500));
-            List<Call> requests = new ArrayList<>();
-            watchStore(
-                    story,
-                    call -> call.from().startsWith("worker")
-                            && call.subject().contains("@panel")
-                            && story.state().leader().lastTakeover() == null,
-                    requests);
-            story.cluster.sequencer().crash();
-            while (story.state().leader().lastTakeover() == null) {
-                assertThat(tagsOn(story, follower, ReadOptions.LATEST)).containsExactly("old");
-            }
-
-            assertThat(requests).isNotEmpty();
         });
     }
 

@@ -5,7 +5,6 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.change.Change;
-import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.Draft;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.LevelRaised;
@@ -36,8 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Sequencer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
     private static final int MAX_BATCH_CHANGES = 1024;
-    /** So that a writer's next commit finds it there. Other records can bear the timer's detour. */
-    private static final Duration THREAD_KEPT_AFTER_A_COMMIT = Duration.ofSeconds(1);
+    private static final Duration IDLE_WAIT = Duration.ofSeconds(1);
 
     private record Request(
             Change change,
@@ -73,7 +71,6 @@ public final class Sequencer implements AutoCloseable {
     private final Deque<Request> queue = new ArrayDeque<>();
     private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
     private long dueNanos;
-    private long threadKeptUntilNanos;
     private boolean hasThread = true;
     private OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile Head head;
@@ -86,7 +83,6 @@ public final class Sequencer implements AutoCloseable {
         this.head = head;
         this.inheritedInstant = head.state().instant();
         this.startMillis = scheduler.nowMillis();
-        this.threadKeptUntilNanos = scheduler.nanoTime();
         this.slots = new SlotWriter(timeline, scheduler, ended);
     }
 
@@ -155,12 +151,10 @@ public final class Sequencer implements AutoCloseable {
             if (queue.isEmpty() || due - dueNanos < 0) {
                 dueNanos = due;
             }
-            if (change instanceof Committed) {
-                threadKeptUntilNanos = due + THREAD_KEPT_AFTER_A_COMMIT.toNanos();
-            }
             queue.add(request);
             sleeper = wakeUp;
-            wasIdle = claimThread();
+            wasIdle = !hasThread;
+            hasThread = true;
         }
         sleeper.complete(null);
         if (wasIdle) {
@@ -208,10 +202,7 @@ public final class Sequencer implements AutoCloseable {
                 }
             }
         } catch (RuntimeException e) {
-            // A scheduler that closes right after it interrupts its last wait.
-            if (!ended.isDone()) {
-                LOG.warn("The sequencer of table {} stops", state().name(), e);
-            }
+            LOG.warn("The sequencer of table {} stops", state().name(), e);
         } finally {
             if (!idle) {
                 close();
@@ -220,42 +211,17 @@ public final class Sequencer implements AutoCloseable {
         }
     }
 
-    /** Changes that are not yet due wait on the timer. */
-    private boolean leaveIfIdle() {
-        Duration untilDue;
-        synchronized (this) {
-            long now = scheduler.nanoTime();
-            if (threadKeptUntilNanos - now > 0 || (!queue.isEmpty() && dueNanos - now <= 0)) {
-                return false;
-            }
-            hasThread = false;
-            if (queue.isEmpty()) {
-                return true;
-            }
-            untilDue = Duration.ofNanos(dueNanos - now);
-        }
-        scheduler.after(untilDue, () -> {
-            if (claimThread()) {
-                run();
-            }
-        });
-        return true;
-    }
-
-    private synchronized boolean claimThread() {
-        boolean wasIdle = !hasThread;
-        hasThread = true;
-        return wasIdle;
+    private synchronized boolean leaveIfIdle() {
+        hasThread = !queue.isEmpty();
+        return !hasThread;
     }
 
     private List<Request> nextBatch() {
         CompletableFuture<Void> signal = new CompletableFuture<>();
         Duration wait;
         synchronized (this) {
-            long now = scheduler.nanoTime();
-            long untilDueNanos = queue.isEmpty() ? Long.MAX_VALUE : dueNanos - now;
-            wait = Duration.ofNanos(Math.min(untilDueNanos, threadKeptUntilNanos - now));
-            if (untilDueNanos <= 0 || ended.isDone()) {
+            wait = queue.isEmpty() ? IDLE_WAIT : Duration.ofNanos(dueNanos - scheduler.nanoTime());
+            if (!wait.isPositive() || ended.isDone()) {
                 // A change that is encoded already goes alone.
                 long small = queue.stream()
                         .limit(MAX_BATCH_CHANGES)
@@ -267,9 +233,7 @@ public final class Sequencer implements AutoCloseable {
             }
             wakeUp = signal;
         }
-        if (wait.isPositive()) {
-            scheduler.awaitDone(signal, wait);
-        }
+        scheduler.awaitDone(signal, wait);
         return List.of();
     }
 

@@ -3,18 +3,14 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
-import io.tidemark.core.Tick;
 import io.tidemark.timeline.change.Change;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -65,9 +61,6 @@ public final class Timeline {
     private final Scheduler scheduler;
     private final LossCheck losses;
     private final Signal advances = new Signal();
-    /** By when they began: the last that found the end, and those under way. */
-    private final NavigableMap<Tick, CompletableFuture<Boolean>> readings = new ConcurrentSkipListMap<>();
-
     private volatile Head head = Head.START;
     private @Nullable CompletableFuture<Head> nextConfirmation;
     private boolean confirming;
@@ -125,17 +118,6 @@ public final class Timeline {
         CompletableFuture<Head> confirmation = join(scheduler::start);
         meanwhile.run();
         return await(confirmation);
-    }
-
-    /** Whether the first reading of the log that began after the tick has found its end. Null if there is none. */
-    public @Nullable CompletableFuture<Boolean> readingSince(Tick tick) {
-        Map.Entry<Tick, CompletableFuture<Boolean>> reading = readings.higherEntry(tick);
-        return reading == null ? null : reading.getValue();
-    }
-
-    /** Other servers have vouched for the known head, so a reading that comes soon need not first look for lost slots. */
-    public void heardOfTheEnd(long startNanos) {
-        losses.sawTheEnd(startNanos);
     }
 
     /** Never a confirmation in flight: it may have looked before this call began. */
@@ -278,7 +260,6 @@ public final class Timeline {
             tryingSinceNanos = startNanos;
         }
         failedNanos = null;
-        noteReading(confirmation);
         try {
             if (head.slot() == 0) {
                 losses.beforeLoading();
@@ -304,18 +285,6 @@ public final class Timeline {
             failedNanos = scheduler.nanoTime();
             confirmation.completeExceptionally(e);
         }
-    }
-
-    private void noteReading(CompletableFuture<Head> confirmation) {
-        Tick began = Tick.now();
-        readings.put(began, confirmation.handle((_, failure) -> {
-            if (failure == null) {
-                readings.headMap(began).clear();
-            } else {
-                var unused = readings.remove(began);
-            }
-            return failure == null;
-        }));
     }
 
     /** Whether every attempt to read the log has failed or waited for seconds on end. */

@@ -237,12 +237,6 @@ public final class TaskBoard implements StoreQueues.Workers {
 
     private synchronized void review(List<Ticket> stranded) {
         long now = scheduler.nanoTime();
-        Map<TaskGroup, Integer> copied = seats.values().stream()
-                .flatMap(seat -> seat.leases.values().stream())
-                .map(WorkerState.Lease::ticket)
-                .filter(ticket -> ticket.running > 1 || ticket.queued)
-                .distinct()
-                .collect(Collectors.toMap(ticket -> ticket.group, _ -> 1, Integer::sum));
         for (WorkerState seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
@@ -261,9 +255,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                         && !ticket.queued
                         && !ticket.bound
                         && seats.size() > 1
-                        && !ticket.result.isDone()
-                        && ticket.group.slow(now - ticket.startedNanos, copied.getOrDefault(ticket.group, 0))) {
-                    copied.merge(ticket.group, 1, Integer::sum);
+                        && ticket.group.slow(now - ticket.startedNanos)) {
                     shares.queue(ticket.group.lane).add(ticket, false);
                 }
             }

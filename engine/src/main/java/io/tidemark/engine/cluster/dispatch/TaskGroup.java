@@ -12,7 +12,6 @@ public final class TaskGroup {
     private static final double SLOW_FACTOR_OF_LAST_TASKS = 1.25;
 
     private static final int TASKS_PER_LAST_TASK = 8;
-    private static final int FEW_COPIES = 8;
     private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -53,13 +52,9 @@ public final class TaskGroup {
         totalNanos += nanos;
     }
 
-    /** @param copied how many tasks have a copy now. When most are slow, they wait for something that copies would load further. */
-    boolean slow(long nanos, int copied) {
+    boolean slow(long nanos) {
         if (finished == 0) {
             return nanos > UNKNOWN_SLOW_NANOS;
-        }
-        if (copied >= Math.max(FEW_COPIES, submitted / TASKS_PER_LAST_TASK) && nanos <= UNKNOWN_SLOW_NANOS) {
-            return false;
         }
         boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
         return nanos

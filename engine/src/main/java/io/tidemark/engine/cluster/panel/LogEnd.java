@@ -3,7 +3,6 @@ package io.tidemark.engine.cluster.panel;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.rpc.Message;
 import io.tidemark.timeline.log.Head;
@@ -29,7 +28,6 @@ public final class LogEnd {
     private static final Duration BETWEEN_ASKINGS = Duration.ofMillis(3);
     private static final Duration GATHERING_PER_READ = Duration.ofNanos(200_000);
     private static final int MOST_GATHERED = 5;
-    private static final Duration USUAL_ROLL_CALL = Duration.ofMillis(3);
     /** A read of a known instant waits no longer for a store that may be away. */
     private static final Duration STORE_PATIENCE = Duration.ofSeconds(1);
 
@@ -54,8 +52,6 @@ public final class LogEnd {
     private final AtomicInteger joined = new AtomicInteger();
     private volatile int lastShared;
     private volatile boolean storeIsAway;
-    /** When the last roll call began, while reads go by roll calls. */
-    private volatile @Nullable Tick lastRollCall;
 
     public LogEnd(
             PanelService service,
@@ -79,21 +75,6 @@ public final class LogEnd {
     /** A head with all that any server had acknowledged or shown when this call began. */
     public Head latest() {
         return ask() == Word.LATEST ? timeline.known() : inStore(timeline::fresh);
-    }
-
-    /**
-     * As {@link #latest}, but the store is asked too if the panel is slow. A lone server seats a worker, which a build keeps busy
-     * and its collector stops.
-     */
-    public Head latestPromptly() {
-        if (service.storeIsNear || !mayAsk(service.records.known())) {
-            return latest();
-        }
-        CompletableFuture<Head> first = scheduler.fork(this::latest);
-        if (!scheduler.awaitDone(first, USUAL_ROLL_CALL)) {
-            var unused = storeReadings.next().thenAccept(first::complete);
-        }
-        return scheduler.await(first);
     }
 
     /** As {@link #latest}. If the store is slow to answer, the calling thread runs {@code meanwhile} as it waits. */
@@ -133,19 +114,6 @@ public final class LogEnd {
         return storeIsAway;
     }
 
-    /**
-     * Whether the known head is that of a look which began after the tick. It waits for one that is under way. So lookups that
-     * queue while the store must be asked do not each hold their place for a whole reading.
-     */
-    public boolean foundSince(Tick tick) {
-        if (lastRollCall instanceof Tick began) {
-            return began.compareTo(tick) > 0;
-        }
-        return timeline.readingSince(tick) instanceof CompletableFuture<Boolean> reading
-                && scheduler.awaitDone(reading, storeIsAway ? Duration.ZERO : STORE_PATIENCE)
-                && reading.resultNow();
-    }
-
     /** Catches up with an instant that the sequencer has published. */
     public void reach(long instant) {
         if (timeline.known().state().instant() < instant) {
@@ -176,9 +144,6 @@ public final class LogEnd {
             return Word.NONE;
         }
         Word word = mayAsk(service.records.known()) && !sequencerIsSilent.getAsBoolean() ? joinRollCall() : Word.NONE;
-        if (word != Word.LATEST) {
-            lastRollCall = null;
-        }
         if (word == Word.NONE) {
             service.reviewSoon();
         }
@@ -206,17 +171,7 @@ public final class LogEnd {
     }
 
     private Word callRoll() {
-        Tick began = Tick.now();
         long startNanos = scheduler.nanoTime();
-        Word word = callRoll(startNanos);
-        if (word == Word.LATEST) {
-            lastRollCall = began;
-            timeline.heardOfTheEnd(startNanos);
-        }
-        return word;
-    }
-
-    private Word callRoll(long startNanos) {
         while (true) {
             Panel panel = service.records.known();
             if (!mayAsk(panel)) {

@@ -60,16 +60,7 @@ final class Seating {
                 && !left
                 && takeTurn()) {
             replace(panel, wanted);
-            if (missedOne) {
-                beginLeases(records.known());
-            }
         }
-    }
-
-    /** Reads call no roll while their sequencer is dead, and would find no leases when it has a successor. */
-    private void beginLeases(Panel panel) {
-        Message.RollCall call = new Message.RollCall(panel.generation(), true, List.of());
-        panel.seats().forEach(seat -> scheduler.start(() -> calls.send(seat.url(), call)));
     }
 
     /** So that the others need not find this server silent, nor a later start wait for its lease. */

@@ -3,7 +3,6 @@ package io.tidemark.engine.cluster.server;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.Tick;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cleanup.ReadPins;
@@ -206,12 +205,6 @@ final class HostedTable implements TableSource {
     @Override
     public boolean storeIsAway() {
         return end.storeIsAway();
-    }
-
-    /** A followed table catches up with its source after a request has come, so no earlier look would do. */
-    @Override
-    public @Nullable TableState foundSince(Tick tick) {
-        return known().following() == null && end.foundSince(tick) ? unlessDropped(known()) : null;
     }
 
     private static TableState unlessDropped(TableState state) {

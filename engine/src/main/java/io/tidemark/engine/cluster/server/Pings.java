@@ -27,9 +27,7 @@ final class Pings {
     private static final Duration LATEST_REPLY = Duration.ofSeconds(4);
 
     private static final int TABLES_FIRST_IN_LINE = 16;
-    /** Tables move up as others leave the line, so each ping lets more go than the last. Each takes about five threads. */
-    private static final Duration DELAY_PER_PLACE = Duration.ofMillis(60);
-
+    private static final Duration BETWEEN_TAKEOVERS = Duration.ofMillis(15);
     private static final Duration IN_USE = Duration.ofSeconds(1);
 
     /** @param only the table that has a message to itself, since an older server may get it */
@@ -100,7 +98,7 @@ final class Pings {
         missed.sort(Comparator.comparingLong(Asked::lastEventMillis).reversed());
         for (int place = 0; place < missed.size(); place++) {
             Asked one = missed.get(place);
-            boolean due = one.table.takeovers().noteMiss(one.leader, DELAY_PER_PLACE.multipliedBy(place));
+            boolean due = one.table.takeovers().noteMiss(one.leader, BETWEEN_TAKEOVERS.multipliedBy(place));
             if (due
                     || place < TABLES_FIRST_IN_LINE
                     || one.table.usage().idleFor().compareTo(IN_USE) < 0) {

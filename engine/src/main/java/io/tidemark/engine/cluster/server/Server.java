@@ -455,7 +455,7 @@ public final class Server implements AutoCloseable {
         return Stream.generate(() -> tables.find(name))
                 .limit(2)
                 .takeWhile(Optional::isPresent)
-                .map(table -> table.orElseThrow().end().latestPromptly().state())
+                .map(table -> table.orElseThrow().end().latest().state())
                 .filter(state -> !state.header().dropped())
                 .findFirst();
     }

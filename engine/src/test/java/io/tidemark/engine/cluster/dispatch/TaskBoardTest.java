@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -196,17 +195,17 @@ class TaskBoardTest {
         Supplier<Message.Assignments> reply =
                 () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null));
         Supplier<Boolean> flow = () -> reply.get().commitsPerSecond() > 0;
-        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds();
         assertThat(flow.get()).isFalse();
-        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds();
         assertThat(flow.get()).isTrue();
         pass(Duration.ofSeconds(2));
         assertThat(flow.get()).isFalse();
 
         assertThat(reply.get().upkeepIsBehind()).isFalse();
         board.noteBehind("t");
-        writes.commitEnds(Duration.ZERO);
-        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds();
+        writes.commitEnds();
         assertThat(reply.get())
                 .matches(Message.Assignments::upkeepIsBehind)
                 .matches(news -> news.commitsPerSecond() > 0);
@@ -216,7 +215,7 @@ class TaskBoardTest {
     void workersHearTheRateOfCommits() {
         for (int commit = 0; commit < 4000; commit++) {
             pass(Duration.ofMillis(15));
-            writes.commitEnds(Duration.ZERO);
+            writes.commitEnds();
         }
 
         assertThat(board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
@@ -226,8 +225,8 @@ class TaskBoardTest {
 
     @Test
     void whileCommitsFlowABuildKeepsItsSlotsOnTheServersMachine() {
-        writes.commitEnds(Duration.ZERO);
-        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds();
+        writes.commitEnds();
         submit(Lane.BUILD, 100);
         submit(Lane.UPKEEP, 2);
 
@@ -276,27 +275,6 @@ class TaskBoardTest {
     }
 
     @Test
-    void aWaveOfSlowTasksIsNotCopiedWholeAtOnce() {
-        submit(Lane.BUILD, 80);
-        List<Message.Assignment> all = board.poll(new Message.Poll("busy", sequence++, 100, Set.of(), null))
-                .tasks();
-        finish("busy", all.subList(0, 1));
-        Set<Long> running = all.stream().skip(1).map(Message.Assignment::id).collect(Collectors.toSet());
-        Set<Long> copies = new HashSet<>();
-        for (int second = 1; second <= 70; second++) {
-            board.poll(new Message.Poll("busy", sequence++, 100, running, null));
-            board.poll(new Message.Poll("idle", sequence++, 1_000, copies, null))
-                    .tasks()
-                    .forEach(task -> copies.add(task.id()));
-            pass(Duration.ofSeconds(1));
-            if (second == 30) {
-                assertThat(copies).hasSize(10);
-            }
-        }
-        assertThat(copies).hasSize(79);
-    }
-
-    @Test
     void theLastTaskOfAGroupIsCopiedSooner() {
         TaskGroup group = submit(Lane.BUILD, 8);
         board.seal(group);
@@ -316,7 +294,7 @@ class TaskBoardTest {
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
         writes.commitBegins(2);
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(100));
-        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds();
         assertThat(standstill("worker", running)).isZero();
     }
 
