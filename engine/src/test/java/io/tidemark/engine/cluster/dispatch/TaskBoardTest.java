@@ -195,17 +195,17 @@ class TaskBoardTest {
         Supplier<Message.Assignments> reply =
                 () -> board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null));
         Supplier<Boolean> flow = () -> reply.get().commitsPerSecond() > 0;
-        writes.commitEnds();
+        writes.commitEnds(Duration.ZERO);
         assertThat(flow.get()).isFalse();
-        writes.commitEnds();
+        writes.commitEnds(Duration.ZERO);
         assertThat(flow.get()).isTrue();
         pass(Duration.ofSeconds(2));
         assertThat(flow.get()).isFalse();
 
         assertThat(reply.get().upkeepIsBehind()).isFalse();
         board.noteBehind("t");
-        writes.commitEnds();
-        writes.commitEnds();
+        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds(Duration.ZERO);
         assertThat(reply.get())
                 .matches(Message.Assignments::upkeepIsBehind)
                 .matches(news -> news.commitsPerSecond() > 0);
@@ -215,7 +215,7 @@ class TaskBoardTest {
     void workersHearTheRateOfCommits() {
         for (int commit = 0; commit < 4000; commit++) {
             pass(Duration.ofMillis(15));
-            writes.commitEnds();
+            writes.commitEnds(Duration.ZERO);
         }
 
         assertThat(board.poll(new Message.Poll("worker", sequence++, 10, Set.of(), null))
@@ -225,8 +225,8 @@ class TaskBoardTest {
 
     @Test
     void whileCommitsFlowABuildKeepsItsSlotsOnTheServersMachine() {
-        writes.commitEnds();
-        writes.commitEnds();
+        writes.commitEnds(Duration.ZERO);
+        writes.commitEnds(Duration.ZERO);
         submit(Lane.BUILD, 100);
         submit(Lane.UPKEEP, 2);
 
@@ -294,7 +294,7 @@ class TaskBoardTest {
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(70));
         writes.commitBegins(2);
         assertThat(standstill("worker", running)).isEqualTo(Duration.ofMillis(100));
-        writes.commitEnds();
+        writes.commitEnds(Duration.ZERO);
         assertThat(standstill("worker", running)).isZero();
     }
 
