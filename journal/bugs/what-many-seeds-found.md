@@ -6,7 +6,7 @@ CI runs 3,000 seeds, and about one in 4,000 failed. Of 42,500 on 4b2bcc40, eleve
 - **6692.** A followed table was dropped during its verification, which then reported its own scratch object as missing. It is now `not_found`.
 - **7917.** A build missed a file that the source had removed, and asked for a new take-in. That wish could be used up by an attempt that failed, or by a look from before it. The file then seemed live and lost, and the build failed. The wish now stands while its caller waits. The fix changes the seed's schedule, so its passing shows little.
 
-## What still fails
+## What failed after that
 
 Of 51,000 seeds on a4fb7aa0, 6 failed. The run was stopped short of 100,000.
 
@@ -20,7 +20,7 @@ Of 51,000 seeds on a4fb7aa0, 6 failed. The run was stopped short of 100,000.
 | 40177 | `Slot 24 follows one that has only a copy` |
 
 We read the traces of five. In 37579 a slot's put was lost, and its copy was checkpointed and trimmed before the next slot. That looks harmless, and the oracle too strict.
-In 32425 a cleanup succeeded while a data store refused requests, and left an expired plan's rows. In 25640, 29094 and 39946 the simulation's own actors seem to have raced cleanup or a planned fault. None of that is proven, and no check was changed.
+In 32425 a cleanup succeeded while a data store refused requests, and left an expired plan's rows. In 25640, 29094 and 39946 the simulation's own actors seem to have raced cleanup or a planned fault. That was wrong of 25640. [Each has since been traced](seeds-that-failed-by-chance.md).
 
 ## The other checks of 0.5.0
 

@@ -10,8 +10,10 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One walk, in name order, over the files below a folder. */
 final class FolderListing {
@@ -19,26 +21,49 @@ final class FolderListing {
 
     private final DurableFolders folders;
     private final int limit;
+    private final Set<String> seen;
     private final List<ObjectInfo> found = new ArrayList<>();
+    private boolean missedOne;
 
-    FolderListing(DurableFolders folders, int limit) {
+    private FolderListing(DurableFolders folders, int limit, Set<String> seen) {
         this.folders = folders;
         this.limit = limit;
+        this.seen = seen;
     }
 
-    List<ObjectInfo> walk(Path folder, String location) throws IOException {
+    /** An object that goes during a walk may have a successor that came too late for it, so another looks for new names. */
+    static List<ObjectInfo> of(DurableFolders folders, Path folder, String location, int limit) throws IOException {
+        Set<String> seen = new HashSet<>();
+        List<ObjectInfo> all = new ArrayList<>();
+        FolderListing listing;
+        do {
+            listing = new FolderListing(folders, limit, seen);
+            all.addAll(listing.walk(folder, location));
+        } while (listing.missedOne);
+        return all.stream()
+                .sorted(Comparator.comparing(ObjectInfo::location))
+                .limit(limit)
+                .toList();
+    }
+
+    private List<ObjectInfo> walk(Path folder, String location) throws IOException {
         boolean own = !Locations.isUri(location);
         boolean durable = true;
         for (Entry entry : entries(folder, location, own)) {
             if (found.size() >= limit) {
                 break;
             }
+            if (own && !entry.folder() && !seen.add(entry.location())) {
+                continue;
+            }
             if (!entry.folder()) {
                 Optional<FileStatus> status = FileStatus.of(entry.path()).filter(FileStatus::regular);
                 if (status.isPresent()) {
                     found.add(status.get().info(entry.location()));
                     durable &= status.get().links() == 1;
-                } else if (!own && isBrokenLink(entry.path())) {
+                } else if (own) {
+                    missedOne = true;
+                } else if (isBrokenLink(entry.path())) {
                     throw ErrorCode.INVALID.error("Cannot list " + location + ": "
                             + entry.path().getFileName() + " is a link to nothing. Restore its file, or remove it.");
                 }

@@ -201,7 +201,7 @@ public final class FolderStore implements ObjectStore {
     @Override
     public List<ObjectInfo> list(String folder, int limit) {
         Path path = Locations.isUri(Locations.requireFolder(folder)) ? Locations.pathOf(folder) : root.resolve(folder);
-        return call("list", folder, () -> new FolderListing(folders, limit).walk(path, folder));
+        return call("list", folder, () -> FolderListing.of(folders, path, folder, limit));
     }
 
     /** A copy keeps the time of modification and may get the same inode. The time of the last change moves with a chmod too. */

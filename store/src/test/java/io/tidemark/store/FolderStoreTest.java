@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,5 +35,22 @@ class FolderStoreTest extends StoreContract {
         assertThat(Files.readAllBytes(Path.of(URI.create(store.uriOf("tables/a b")))))
                 .isEqualTo(bytes(3));
         assertThat(store.uriOf("absent/")).endsWith("/new/store/absent/");
+    }
+
+    @Test
+    void aListingSeesAnObjectOrTheOneThatReplacesIt() {
+        store.put("series/0", bytes(1));
+        CompletableFuture<?> replacing = CompletableFuture.runAsync(() -> {
+            for (int next = 1; next < 300; next++) {
+                store.put("series/" + next, bytes(1));
+                store.delete(List.of("series/" + (next - 1)));
+            }
+        });
+        int empty = 0;
+        while (!replacing.isDone()) {
+            empty += names("series/", 1).isEmpty() ? 1 : 0;
+        }
+        replacing.join();
+        assertThat(empty).isZero();
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.HeapGate;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.ReadFaults;
@@ -97,11 +98,17 @@ public final class TwinRepair {
             String to = from.equals(location) ? Twins.of(location) : location;
             ObjectStore store = term.node().store();
             long size = store.stat(from).map(ObjectInfo::size).orElse(0L);
-            HeapGate.during(term.scheduler(), size, "a copy of " + from, () -> {
-                store.put(to, store.get(from));
-                return to;
-            });
-            LOG.warn("{} was missing or damaged, and has been written from its twin", to);
+            try {
+                HeapGate.during(term.scheduler(), size, "a copy of " + from, () -> {
+                    store.put(to, store.get(from));
+                    return to;
+                });
+                LOG.warn("{} was missing or damaged, and has been written from its twin", to);
+            } catch (MissingObjectException lostOrCleanedUp) {
+                if (twinned(term.confirmedState()).contains(location)) {
+                    throw lostOrCleanedUp;
+                }
+            }
         }
     }
 

@@ -278,7 +278,8 @@ public final class Oracle implements StoreWatcher {
             }
             return;
         }
-        Violation.unless(onlyCopied == null, () -> "Slot " + slot + " follows one that has only a copy");
+        Violation.unless(
+                onlyCopied == null || isLastSlotTrimmed(), () -> "Slot " + slot + " follows one that has only a copy");
         onlyCopied = copy ? bytes : null;
         Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
         Batch batch = TableLog.decode(bytes, location);
@@ -287,6 +288,12 @@ public final class Oracle implements StoreWatcher {
                 RarePath.BATCH_OF_SEVERAL_COMMITS);
         batch.changes().forEach(change -> record(change, batch.timeMillis()));
         statesBySlot.add(state());
+    }
+
+    /** A checkpoint then holds it in the place of its copy, and no successor could store it. */
+    private boolean isLastSlotTrimmed() {
+        TableLog log = new TableLog(objects, state().id());
+        return log.latestCheckpointSlot() == slots && !log.trusts(slots);
     }
 
     @Override

@@ -58,6 +58,8 @@ final class Ending {
 
         cluster.servers().forEach(Machine::crash);
         insist(() -> client.read(null, ReadOptions.LATEST, Duration.ZERO));
+        // The request of a user who has died may have begun a build since.
+        awaitIndexes();
         if (cluster.furtherStores().orElse(null) instanceof FurtherStores stores) {
             new Storekeeper(cluster, stores).loseOne(client);
         } else {
@@ -123,7 +125,8 @@ final class Ending {
 
     /** The first read of a lost run fails, names it, and has it rebuilt. */
     private void verifyAfterRepair(Index index) {
-        for (int tries = 1; ; tries++) {
+        // A pause outlasts the healing, and may leave only an odd worker to do the tasks.
+        for (int tries = 1; ; tries += anyIsPaused() ? 0 : 1) {
             try {
                 insist(() -> client.verify(index.name()));
                 return;
@@ -137,6 +140,10 @@ final class Ending {
                 awaitIndexes();
             }
         }
+    }
+
+    private boolean anyIsPaused() {
+        return cluster.machines().stream().anyMatch(machine -> machine.process().paused());
     }
 
     private void insist(Runnable request) {

@@ -92,6 +92,10 @@ public final class SimulatedProcess implements Scheduler {
         }
     }
 
+    public boolean paused() {
+        return pauses > 0;
+    }
+
     public void pauseFor(Duration duration) {
         world.note(() -> name + " pauses for " + duration);
         pause();

@@ -28,6 +28,7 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ClusterStore;
+import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Retention;
@@ -94,6 +95,18 @@ class SeveralStoresTest {
 
             stores.bringAllBack();
             story.await("a compaction", () -> Client.succeeds(() -> story.client.execute(new Compact(false))));
+        });
+    }
+
+    @Test
+    void oneThatShowsNothingIsNotListedAsEmpty() {
+        withRows((story, stores) -> {
+            ObjectStore store = story.client.store();
+            String folder = story.state().paths().root();
+            assertThat(store.list(folder, Integer.MAX_VALUE)).isNotEmpty();
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.SHOWS_NOTHING);
+            assertThatThrownBy(() -> store.list(folder, Integer.MAX_VALUE)).hasMessageContaining("wrong disk");
+            stores.bringAllBack();
         });
     }
 

@@ -12,6 +12,7 @@ import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.vector.DeleteLogShard;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.Retention;
@@ -20,6 +21,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +90,22 @@ class TwinsTest {
 
             assertThat(story.equalTo("id", 1)).isEmpty();
             assertThat(story.cluster.stores(Twins.of(record.location()))).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRepairDoesNotMissWhatCleanupTakesBetweenItsLooksAtTheTwoCopies(Place place) {
+        afterADelete(place, (story, record) -> {
+            Hold look = story.hold(call -> call.subject().equals(Twins.of(record.location())));
+            CompletableFuture<Long> repair =
+                    story.meanwhile(other -> other.execute(new Repair(List.of(), false, false)));
+            story.reach(look);
+            story.compact();
+            story.cleanAll();
+            assertThat(story.cluster.stores(record.location())).isFalse();
+            look.release();
+            assertThat(story.outcomeOf(repair)).isPositive();
         });
     }
 

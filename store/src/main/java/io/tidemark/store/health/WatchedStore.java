@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -109,7 +110,8 @@ public final class WatchedStore extends ForwardingStore {
         // Listings and deletes take as long as they are large, which nobody knows beforehand.
         return kind == RequestKind.GET || kind == RequestKind.STAT
                 ? watch(reads, 0, checked(doubtingAbsence(request)))
-                : checked(request).get();
+                : checked(kind == RequestKind.LIST ? doubtingAbsence(request) : request)
+                        .get();
     }
 
     @Override
@@ -210,7 +212,7 @@ public final class WatchedStore extends ForwardingStore {
                 : () -> {
                     try {
                         T found = read.get();
-                        if (!Optional.empty().equals(found)) {
+                        if (!Optional.empty().equals(found) && !List.of().equals(found)) {
                             return found;
                         }
                     } catch (MissingObjectException doubted) {

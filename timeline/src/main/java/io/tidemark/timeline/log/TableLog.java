@@ -113,7 +113,7 @@ public final class TableLog {
 
     /** Whether any table has or had this id. */
     public boolean started() {
-        return exists(1) || latestCheckpointSlot() > 0;
+        return exists(1) || latestCheckpointSlot() > 0 || !hasNoBoundary();
     }
 
     public Checkpoint writeCheckpoint(Head head) {
@@ -158,8 +158,16 @@ public final class TableLog {
                         .sum());
     }
 
+    /** A listing beside a trim may miss both the old checkpoint and the new one. Such a trim has raised the boundary. */
     public long latestCheckpointSlot() {
-        return newestOf(store.list(checkpoints, 1));
+        while (true) {
+            Boundary before = Objects.requireNonNull(knownBoundary.get());
+            long trimmed = Math.max(distrustedThrough.get(), before.firstSlot() - 1);
+            long newest = newestOf(store.list(checkpoints, 1));
+            if (newest >= trimmed || boundary().equals(before)) {
+                return newest;
+            }
+        }
     }
 
     /** Zero if there is none. */
@@ -450,7 +458,7 @@ public final class TableLog {
     }
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */
-    boolean trusts(long slot) {
+    public boolean trusts(long slot) {
         return distrustedThrough.get() < slot && boundary().firstSlot() <= slot;
     }
 

@@ -383,6 +383,35 @@ class LostObjectsTest {
         assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
     }
 
+    /** A folder, and MinIO, read the names first and leave out those that have gone since. */
+    @Test
+    void aListingBesideATrimHidesNoLog() {
+        Sequencer sequencer = lead(store);
+        AtomicBoolean trims = new AtomicBoolean();
+        ObjectStore listsInTwoSteps = new ForwardingStore(store) {
+            @Override
+            public List<ObjectInfo> list(String folder, int limit) {
+                List<ObjectInfo> names = inner.list(folder, limit);
+                if (folder.endsWith("/checkpoints/") && trims.getAndSet(false)) {
+                    record(sequencer, scheduler.uniqueName());
+                    trimToTheEnd();
+                }
+                return names.stream()
+                        .filter(name -> inner.stat(name.location()).isPresent())
+                        .toList();
+            }
+        };
+        Timeline behind = follower(listsInTwoSteps);
+        behind.fresh();
+        record(sequencer, "a");
+        trimToTheEnd();
+
+        trims.set(true);
+        assertThat(behind.fresh().slot()).isEqualTo(4);
+        trims.set(true);
+        assertThat(new TableLog(listsInTwoSteps, "t1").started()).isTrue();
+    }
+
     @Test
     void aLostBoundaryHidesNoTrim() {
         Sequencer paused = lead(store);
