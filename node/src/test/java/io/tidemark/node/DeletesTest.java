@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("slow")
 class DeletesTest {
@@ -170,5 +172,99 @@ class DeletesTest {
         table.post("/deletes", "{'column': 'n', 'equals': 1}").invalid();
 
         assertThat(table.get("/rows").rows()).hasSize(1);
+    }
+
+    @Test
+    void aLateCopyOfAFailedDeletionTakesNothingAndANewTryDoes() throws IOException {
+        table.write("n,day\n1,2027-01-01\n2,2027-01-05\n");
+        Path file = cluster.objects(".*\\.parquet").getFirst();
+        Api early = asSeenNow();
+        Files.move(file, dir.resolve("away"));
+        early.post("/deletes", OLD_DAYS).fails(500, "damaged");
+        Files.move(dir.resolve("away"), file);
+        table.write("n,day\n3,2027-01-01\n");
+
+        Api repeat = asSeenNow().with("Tidemark-First-Seen", early.headers().getOrDefault("Tidemark-Seen", ""));
+        for (Api late : List.of(early, repeat, table)) {
+            assertThat(late.post("/deletes", OLD_DAYS).fails(409, "refused")).contains("request_id");
+        }
+        assertThat(table.get("/rows").rows()).hasSize(3);
+
+        asSeenNow().post("/deletes", OLD_DAYS).ok();
+        assertThat(table.get("/rows").column("n")).containsExactly("2");
+    }
+
+    @Test
+    void aLateCopyOfAnInvalidDeletionTakesNothingOnceItsColumnExists() {
+        String request = "{'request_id': 'r', 'column': 'status', 'equals': 'lost'}";
+        Api early = asSeenNow();
+        early.post("/deletes", request).invalid();
+        table.post("/columns", "{'name': 'status', 'type': 'string'}").ok();
+        table.write("n,day,status\n1,,lost\n");
+
+        early.post("/deletes", request).fails(503, "unavailable");
+        table.post("/deletes", request).fails(409, "refused");
+        assertThat(table.get("/rows").rows()).hasSize(1);
+
+        asSeenNow().post("/deletes", request).ok();
+        assertThat(table.get("/rows").rows()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"'from': 0, 'to': 10 | 123456789", "'equals': 123456789 | 5 7"})
+    void anotherWritersBoundsDecideNothing(String condition, String left) throws IOException {
+        Api source = api.createTable("source", "", "code int");
+        source.write("code\n5\n123456789\n7\n");
+        byte[] bytes =
+                source.with("Accept", Api.PARQUET).get("/rows").response().body();
+        int footer = bytes.length
+                - 8
+                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
+        String file = new String(bytes, StandardCharsets.ISO_8859_1);
+        String falseFooter = file.substring(footer)
+                .replace(bytesOf(123456789), bytesOf(7))
+                .replace("tidemark version", "stranger version");
+        Api codes = api.createTable("codes", "", "code int");
+        codes.importFiles(Files.writeString(
+                        cluster.lake().resolve("a.parquet"),
+                        file.substring(0, footer) + falseFooter,
+                        StandardCharsets.ISO_8859_1))
+                .ok();
+
+        codes.post("/deletes", "{'request_id': 'r', 'column': 'code', " + condition + "}")
+                .ok();
+
+        assertThat(codes.get("/rows").column("code")).containsExactly(left.split(" "));
+    }
+
+    @Test
+    void anIndexOnAFieldThatIsSpelledLikeTheColumnIsNotAsked() {
+        Api mail = api.createTable("mail", "", "to struct<town:string>");
+        mail.buildIndex("town", "to.town");
+        mail.post("/columns", "{'name': 'to.town', 'type': 'string'}").ok();
+        byte[] row = "{\"to\": {\"town\": \"York\"}, \"to.town\": \"Leeds\"}".getBytes(StandardCharsets.UTF_8);
+        mail.commit("c", mail.upload("rows", "application/x-ndjson", row)).ok();
+
+        mail.post("/deletes", "{'request_id': 'r', 'column': 'to.town', 'equals': 'Leeds'}")
+                .ok();
+
+        assertThat(mail.get("/rows").rows()).isEmpty();
+    }
+
+    private Api asSeenNow() {
+        JsonNode seen = table.get("").ok();
+        return table.with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"));
+    }
+
+    private static String bytesOf(int value) {
+        return new String(
+                ByteBuffer.allocate(Integer.BYTES)
+                        .order(ByteOrder.LITTLE_ENDIAN)
+                        .putInt(value)
+                        .array(),
+                StandardCharsets.ISO_8859_1);
     }
 }

@@ -20,7 +20,7 @@ public final class MatchOptions {
     @Option(
             names = "--values-from",
             paramLabel = "FILE",
-            description = "The values, one a line, or CSV of the index's columns.")
+            description = "The values, one a line, or CSV or JSON of the index's columns.")
     private @Nullable Path valuesFile;
 
     @Option(names = "--prefix", paramLabel = "VALUE", description = "Rows that start so.")

@@ -18,9 +18,10 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The values to look up: one a line, or CSV under the names of the index's columns, whose quotes are no part of them. */
+/** The values to look up: one a line, or CSV or JSON under the names of the index's columns. */
 final class ValuesFile {
     private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
+    private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
     private final Path path;
@@ -47,6 +48,13 @@ final class ValuesFile {
     }
 
     private List<Object> read(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
+        if (NAME_OF_JSON.matcher(path.toString()).matches()) {
+            return new ValuesInJson(columnNames.get()).read(text);
+        }
+        if (text.stripLeading().startsWith("{") && new ValuesInJson(columnNames.get()).areIn(text)) {
+            throw ErrorCode.INVALID.error("Cannot tell whether its braces belong to its values. If it is JSON, end its"
+                    + " name in .jsonl. Otherwise give such values as arguments.");
+        }
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
         boolean namedCsv = NAME_OF_CSV.matcher(path.toString()).matches();
         // Tidemark's own CSV, under any name, ends its header so.

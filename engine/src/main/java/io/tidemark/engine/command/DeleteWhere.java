@@ -19,9 +19,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
-/** Deletes the rows that meet a condition when it begins. */
+/**
+ * Deletes the rows that meet a condition when it begins.
+ *
+ * @param firstSeen what its client had seen before its first attempt, or 0. It tells a new try from a copy of one that failed.
+ */
 @Since(Deletion.FEATURE_LEVEL)
-public record DeleteWhere(Deletion deletion) implements SequencerRequest<DeleteWhere.Done> {
+public record DeleteWhere(
+        Deletion deletion,
+        @Since(RejectDeletion.FEATURE_LEVEL) long firstSeen) implements SequencerRequest<DeleteWhere.Done> {
     /**
      * @param instant from which they are gone
      * @param repeated the request id has been used for another condition, so they stay, and the instant is that deletion's
@@ -46,17 +52,21 @@ public record DeleteWhere(Deletion deletion) implements SequencerRequest<DeleteW
                 .filter(Index::ready)
                 .map(Index::spec)
                 .filter(index -> index.layout() == Layout.SORTED
-                        ? index.terms().texts().getFirst().equals(terms.texts().getFirst())
+                        ? index.terms().first().equals(terms)
                         : index.terms().equals(terms) && asked instanceof Condition.In)
                 .findFirst()
                 .map(on)
                 .orElse(null);
-        return new DeleteWhere(new Deletion(requestId, exact, probe, 0, List.of()));
+        return new DeleteWhere(new Deletion(requestId, exact, probe, 0, List.of(), null), 0);
+    }
+
+    public DeleteWhere afterSeeing(long instant, TableState table) {
+        return table.header().level() >= RejectDeletion.FEATURE_LEVEL ? new DeleteWhere(deletion, instant) : this;
     }
 
     @Override
     public Done answer(Leadership leader) {
-        long instant = leader.jobs().deletions().delete(deletion);
+        long instant = leader.jobs().deletions().delete(deletion, firstSeen);
         TakenFiles receipts =
                 new TakenFiles(leader.term().node(), leader.term().state(), leader.term()::confirmedState);
         return new Done(instant, !receipts.tookAt(deletion.claim(), instant));

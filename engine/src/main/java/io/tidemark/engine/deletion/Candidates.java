@@ -11,29 +11,22 @@ import io.tidemark.engine.lookup.Probe;
 import io.tidemark.engine.lookup.ReadWorkers;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
-import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.task.Task;
 import io.tidemark.format.run.IndexTerms;
-import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.RowCondition;
 import io.tidemark.timeline.state.TableState;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
-/** Rules files out of a deletion's search, by an index, by their paths and by their bounds. */
+/** Rules files out of a deletion's search, by an index or by their paths. */
 final class Candidates implements TableSource, ReadWorkers {
 
     /** Beyond that the server keeps a run's other files, and the workers search them. */
     private static final MatchFinder.Limits LIMITS = new MatchFinder.Limits(0, 1 << 24);
-
-    /** Each takes a pass over the candidates' bounds. */
-    private static final int MOST_RANGES_TO_ENCLOSE = 64;
 
     private final Term term;
     private final Job job;
@@ -59,26 +52,11 @@ final class Candidates implements TableSource, ReadWorkers {
         if (indexed.isPresent()) {
             return List.copyOf(indexed.get().entries().keySet());
         }
-        List<Long> ids = state.retainedFiles(deletion.searchedBelow(), endId)
+        return state.retainedFiles(deletion.searchedBelow(), endId)
                 .filter(file -> !file.removed()
                         && FindMatches.byPath(file, terms, ranges).orElse(true))
                 .map(DataFile::id)
                 .toList();
-        return boundedColumn()
-                .map(column -> List.copyOf(new FileStatistics(reader, state).admitting(ids, column, ranges.ranges())))
-                .orElse(ids);
-    }
-
-    /** Those of the files in which every value but null matches. A search for a few keys by index is not worth their bounds. */
-    Set<Long> enclosed(List<Long> ids) {
-        Set<Long> enclosed = new HashSet<>();
-        if (ranges.ranges().size() <= MOST_RANGES_TO_ENCLOSE && !(probe().isPresent() && ranges.allExact())) {
-            FileStatistics statistics = new FileStatistics(reader, state);
-            boundedColumn()
-                    .ifPresent(column ->
-                            ranges.ranges().forEach(range -> enclosed.addAll(statistics.within(ids, column, range))));
-        }
-        return enclosed;
     }
 
     private Optional<Probe> probe() {
@@ -88,13 +66,6 @@ final class Candidates implements TableSource, ReadWorkers {
                         && index.spec().equals(probe.keys())
                 ? Optional.of(new Probe(index, new Condition.Encoded(probe.keyRanges())))
                 : Optional.empty();
-    }
-
-    /** Bounds say nothing of null. */
-    private Optional<Column> boundedColumn() {
-        IndexTerms terms = deletion.condition().keys().terms();
-        byte[] nullKey = terms.encoder().isNull().from();
-        return terms.leadingColumns().stream().findFirst().filter(_ -> !ranges.contains(nullKey, 0, nullKey.length));
     }
 
     @Override

@@ -24,16 +24,19 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Takes one deletion from its recorded progress to its end. */
 record DeletionJob(Term term, Folding folding, Job job) {
 
     private static final int FILES_PER_TASK = 64;
+
+    /** So many are unpacked at once. */
+    private static final int FILES_PER_STEP = 1 << 14;
 
     /** Progress is recorded after so many tasks for each slot. */
     private static final int TASKS_PER_SLOT = 4;
@@ -70,24 +73,21 @@ record DeletionJob(Term term, Folding folding, Job job) {
                 .checkRead(state, state.instant(), deletion.condition().keys().terms().sources().stream());
         Candidates candidates = new Candidates(term, job, state, deletion);
         List<Long> ids = candidates.below(pin().fileIds());
-        Set<Long> enclosed = candidates.enclosed(ids);
-        Deque<List<DataFile>> left = new ArrayDeque<>(inTasks(state, ids));
+        for (List<Long> step :
+                ids.stream().gather(Gatherers.windowFixed(FILES_PER_STEP)).toList()) {
+            search(deletion, new ArrayDeque<>(inTasks(state, step)));
+        }
+    }
+
+    private void search(Deletion deletion, Deque<List<DataFile>> left) {
         while (!left.isEmpty()) {
             List<List<DataFile>> wave = Stream.generate(left::remove)
                     .limit(Math.min(
                             left.size(),
                             TASKS_PER_SLOT * Math.max(1, term.board().slots())))
                     .toList();
-            List<Deletion.Found> found = runAll(
-                    wave,
-                    files -> new FindMatches(
-                            deletion.condition(),
-                            files,
-                            files.stream()
-                                    .map(DataFile::id)
-                                    .filter(enclosed::contains)
-                                    .toList(),
-                            job.output()));
+            List<Deletion.Found> found =
+                    runAll(wave, files -> new FindMatches(deletion.condition(), files, List.of(), job.output()));
             term.record(new DeletionAdvanced(
                     job.pin(),
                     wave.getLast().getLast().id() + 1,

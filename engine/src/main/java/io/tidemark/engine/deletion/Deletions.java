@@ -7,23 +7,32 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
+import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.DeletionBegun;
-import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.change.PinEnded;
+import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a table's deletions by condition, and those that an earlier sequencer left. See journal/decisions/deleting-by-condition.md. */
 public final class Deletions {
 
     /** A deletion holds up compaction and cleanup, so one that keeps failing is given up. */
-    private static final int MOST_TRIES = 5;
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+
+    private static final String ADVICE =
+            "It has deleted nothing. To delete the rows that match now, give a new request_id.";
 
     private final Term term;
     private final Folding folding;
@@ -42,21 +51,40 @@ public final class Deletions {
                                 .attempt("Deleting from table " + term.state().name(), () -> finish(pin.id()))));
     }
 
-    /** Returns the instant from which the rows are gone. */
-    public long delete(Deletion deletion) {
+    /**
+     * Returns the instant from which the rows are gone.
+     *
+     * @param firstSeen what its client had seen before its first attempt
+     */
+    public long delete(Deletion deletion, long firstSeen) {
         TableState judged = term.confirmedState();
         OptionalLong first = new TakenFiles(term.node(), judged, term::confirmedState).judge(deletion.claim());
         if (first.isPresent()) {
             return first.getAsLong();
         }
-        Outcome begun = term.record(new DeletionBegun(deletion, judged.instant()));
-        if (begun.state().ledger().judge(deletion.claim()).isPresent()) {
-            return begun.instant();
-        }
-        finish(begun.instant());
+        TableState begun = deletion.pinIn(judged).isPresent() ? judged : begin(deletion, firstSeen, judged);
+        deletion.pinIn(begun).ifPresent(this::finish);
         return new PastRequests(term.node(), term.state())
                 .judge(deletion.claim())
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("The deletion was given up. Repeat the request."));
+                .orElseThrow(() -> failedBefore(deletion.requestId()));
+    }
+
+    /** A copy of a request that has failed would begin at a later instant, and take the rows that came since. */
+    private TableState begin(Deletion deletion, long firstSeen, TableState judged) {
+        if (failedAfter(new PastRequests(term.node(), judged), deletion.nameOfFailure(), firstSeen)) {
+            throw failedBefore(deletion.requestId());
+        }
+        String author = judged.header().level() >= Deletion.LEVEL_OF_AUTHORS ? Author.current() : null;
+        return term.record(new DeletionBegun(deletion.by(author), judged.instant()))
+                .state();
+    }
+
+    public static boolean failedAfter(PastRequests past, String name, long instant) {
+        return past.knowing(List.of(Ledger.nameOfRejection(name))).rejectedAfter(name, instant);
+    }
+
+    public static TidemarkException failedBefore(String requestId) {
+        return ErrorCode.REFUSED.error("An earlier attempt of the deletion '" + requestId + "' failed. " + ADVICE);
     }
 
     /** Only the first caller works, and the others share its outcome. */
@@ -77,20 +105,49 @@ public final class Deletions {
     }
 
     private void work(long pin) {
-        try (Job job = Job.under(term, pin)) {
-            for (int tries = 1; term.state().pinned(pin); tries++) {
-                try {
-                    new DeletionJob(term, folding, job).run();
-                } catch (TidemarkException e) {
-                    // To a client a refusal would mean that no copy of its request can ever succeed.
-                    if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.REFUSED) {
-                        throw e;
-                    }
-                    if (tries == MOST_TRIES || !term.lifetime().pause(RETRY_PAUSE)) {
-                        throw ErrorCode.UNAVAILABLE.error(e.getMessage(), e);
-                    }
+        try {
+            Author.actingAs(underWay(pin) instanceof Deletion begun ? begun.author() : null, () -> {
+                persist(pin);
+                return pin;
+            });
+        } catch (RuntimeException | Error failure) {
+            giveUp(pin);
+            throw failure;
+        }
+    }
+
+    private void persist(long pin) {
+        long searchedBelow = -1;
+        long stuckSinceNanos = 0;
+        while (underWay(pin) != null) {
+            try (Job job = Job.under(term, pin)) {
+                new DeletionJob(term, folding, job).run();
+            } catch (TidemarkException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.REFUSED) {
+                    throw e;
+                }
+                if (underWay(pin) instanceof Deletion now && now.searchedBelow() > searchedBelow) {
+                    searchedBelow = now.searchedBelow();
+                    stuckSinceNanos = term.scheduler().nanoTime();
+                }
+                if (term.scheduler().since(stuckSinceNanos).compareTo(PATIENCE) > 0
+                        || !term.lifetime().pause(RETRY_PAUSE)) {
+                    throw ErrorCode.REFUSED.error("The deletion was given up. " + ADVICE + " " + e.getMessage(), e);
                 }
             }
         }
+    }
+
+    /** Nobody hears of a failure before the log has it. A sequencer that takes over between the two records goes on. */
+    private void giveUp(long pin) {
+        if (!term.lifetime().alive() || !(underWay(pin) instanceof Deletion failed)) {
+            throw ErrorCode.UNAVAILABLE.error("The deletion's outcome is unknown. Repeat the request.");
+        }
+        term.record(new CommitRejected(failed.nameOfFailure()));
+        term.record(new PinEnded(pin));
+    }
+
+    private @Nullable Deletion underWay(long pin) {
+        return term.state().pins().get(pin) instanceof Pin held ? held.deletion() : null;
     }
 }

@@ -6,7 +6,9 @@ import io.tidemark.engine.lookup.KeyRanges;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexTerms;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
 import io.tidemark.format.vector.DeletionVector;
 import io.tidemark.format.vector.VectorPack;
@@ -25,7 +27,7 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * Finds the rows of some files that meet a condition, dead or alive.
  *
- * @param enclosed the ids of those whose bounds show that every value but null meets it
+ * @param enclosed always empty, and not believed: an earlier release names files here on any writer's bounds
  */
 @Since(Deletion.FEATURE_LEVEL)
 public record FindMatches(RowCondition condition, List<DataFile> files, List<Long> enclosed, Output output)
@@ -65,15 +67,32 @@ public record FindMatches(RowCondition condition, List<DataFile> files, List<Lon
                         .map(key -> ranges.contains(key, 0, key.length)));
     }
 
+    /** As {@link #byPath}. Other writers' statistics have been false, and bounds say nothing of null. */
+    private static Optional<Boolean> byOwnBounds(Storage node, DataFile file, IndexTerms terms, KeyRanges ranges) {
+        byte[] nullKey = terms.encoder().isNull().from();
+        if (file.source().outsideStore()
+                || terms.leadingColumns().isEmpty()
+                || ranges.contains(nullKey, 0, nullKey.length)) {
+            return Optional.empty();
+        }
+        Column column = terms.leadingColumns().getFirst();
+        if (!(node.parquet().boundsByOwnWriter(file.source(), List.of(column)).get(column.id())
+                instanceof KeyRange bounds)) {
+            return Optional.empty();
+        }
+        if (!ranges.overlap(bounds)) {
+            return Optional.of(false);
+        }
+        boolean enclosed = ranges.enclose(bounds) && node.parquet().hasNoNulls(file.source(), column);
+        return enclosed ? Optional.of(true) : Optional.empty();
+    }
+
     private RoaringBitmap matchesIn(Storage node, DataFile file, KeyRanges ranges) {
         node.scheduler().giveWay();
         IndexTerms terms = condition.keys().terms();
-        if (byPath(file, terms, ranges).orElse(false)
-                || (enclosed.contains(file.id())
-                        && node.parquet()
-                                .hasNoNulls(
-                                        file.source(), terms.leadingColumns().getFirst()))) {
-            return RoaringBitmap.bitmapOfRange(0, file.rows());
+        Optional<Boolean> all = byPath(file, terms, ranges).or(() -> byOwnBounds(node, file, terms, ranges));
+        if (all.isPresent()) {
+            return RoaringBitmap.bitmapOfRange(0, all.get() ? file.rows() : 0);
         }
         RoaringBitmap rows = new RoaringBitmap();
         condition.keys().entries(node.parquet().open(file.source())).forEach((position, bytes, start, end) -> {

@@ -71,7 +71,7 @@ public final class Job implements AutoCloseable {
         return new Job(term, mergeId, term.state(), Term.PATIENCE);
     }
 
-    /** Takes over a pin that is in the state already, and ends it when it closes. */
+    /** Works under the pin of a deletion, which outlasts it. */
     public static Job under(Term term, long pin) {
         return new Job(term, pin, term.state(), Duration.ZERO);
     }
@@ -220,7 +220,7 @@ public final class Job implements AutoCloseable {
         if (term.backfills().remove(this)) {
             term.changes().raise();
         }
-        if (snapshot.pins().containsKey(pin)) {
+        if (snapshot.pins().get(pin) instanceof Pin own && own.deletion() == null) {
             term.sequencer().submit(new PinEnded(pin), Term.PATIENCE);
         }
     }

@@ -92,6 +92,26 @@ public record KeyRanges(List<KeyRange> ranges) {
     }
 
     public boolean contains(byte[] bytes, int start, int end) {
+        int begun = begunBy(bytes, start, end);
+        return begun > 0 && ranges.get(begun - 1).contains(bytes, start, end);
+    }
+
+    /** Whether one of them has all of the other range. */
+    public boolean enclose(KeyRange other) {
+        int begun = begunBy(other.from(), 0, other.from().length);
+        return begun > 0 && ranges.get(begun - 1).encloses(other);
+    }
+
+    public boolean overlap(KeyRange other) {
+        int next = begunBy(other.from(), 0, other.from().length);
+        return contains(other.from(), 0, other.from().length)
+                || (next < ranges.size()
+                        && other.contains(
+                                ranges.get(next).from(), 0, ranges.get(next).from().length));
+    }
+
+    /** How many of them begin at or before the key. */
+    private int begunBy(byte[] bytes, int start, int end) {
         int low = 0;
         int high = ranges.size();
         while (low < high) {
@@ -103,7 +123,7 @@ public record KeyRanges(List<KeyRange> ranges) {
                 high = middle;
             }
         }
-        return low > 0 && ranges.get(low - 1).contains(bytes, start, end);
+        return low;
     }
 
     /** Tells different conditions apart, by chance alone. */

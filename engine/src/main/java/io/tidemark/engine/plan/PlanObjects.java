@@ -9,10 +9,13 @@ import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -37,12 +40,15 @@ public final class PlanObjects {
                 + SnapshotIds.fingerprintAt(state, instant) + "-" + unique + ".parquet";
     }
 
-    /** For all the files in a range of ids. Their locations tell them from those of a table that was restored from a backup. */
+    /** For all the files in a range of ids. Their footers tell them from those that had these ids in a history that was lost. */
     static String bounds(TableState state, List<DataFile> files) {
-        int identity =
-                files.stream().map(file -> file.source().location()).toList().hashCode();
+        byte[] identities = files.stream()
+                .map(DataFile::source)
+                .map(source -> source.location() + " " + source.size() + " " + source.footerChecksum())
+                .collect(Collectors.joining("\n"))
+                .getBytes(StandardCharsets.UTF_8);
         return state.paths().plans() + "bounds-" + files.getFirst().id() + "-"
-                + files.getLast().id() + "-" + files.size() + "-" + Integer.toHexString(identity);
+                + files.getLast().id() + "-" + files.size() + "-" + UUID.nameUUIDFromBytes(identities);
     }
 
     /** Of a file's live rows, in today's columns. */

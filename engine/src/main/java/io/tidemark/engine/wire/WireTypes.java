@@ -20,6 +20,7 @@ import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Guarded;
 import io.tidemark.engine.command.LimitIndex;
 import io.tidemark.engine.command.ReadPin;
+import io.tidemark.engine.command.RejectDeletion;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.ReportDamagedRun;
 import io.tidemark.engine.command.Settle;
@@ -101,6 +102,7 @@ public final class WireTypes implements Smile.Subtypes {
             DropTable.class,
             Compact.class,
             DeleteWhere.class,
+            RejectDeletion.class,
             Clean.class,
             Repair.class,
             Settle.class,

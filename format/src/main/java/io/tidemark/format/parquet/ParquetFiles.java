@@ -24,6 +24,7 @@ import io.tidemark.format.parquet.read.FileMap;
 import io.tidemark.format.parquet.read.OpenFile;
 import io.tidemark.format.parquet.read.Projection;
 import io.tidemark.format.parquet.read.RowFetch;
+import io.tidemark.format.parquet.write.FileWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
@@ -329,6 +330,15 @@ public final class ParquetFiles {
     /** By column id, the range of each column's values as encoded keys, where the footer gives one. */
     public Map<Integer, KeyRange> bounds(ParquetSource source, List<Column> columns) {
         return fromFooter(source, columns, (metadata, projection) -> FileBounds.of(metadata, projection, columns));
+    }
+
+    /** As {@link #bounds}, but empty unless Tidemark wrote the file. */
+    public Map<Integer, KeyRange> boundsByOwnWriter(ParquetSource source, List<Column> columns) {
+        return fromFooter(
+                source,
+                columns,
+                (metadata, projection) ->
+                        FileWriter.wrote(metadata) ? FileBounds.of(metadata, projection, columns) : Map.of());
     }
 
     /** False unless the footer says so. */

@@ -121,6 +121,11 @@ public record IndexTerms(List<Column> fields, Map<Integer, List<TextFunction>> f
         return fields.size();
     }
 
+    public IndexTerms first() {
+        return new IndexTerms(
+                List.of(fields.get(0)), functions.containsKey(0) ? Map.of(0, functions.get(0)) : Map.of());
+    }
+
     /** As {@link #parse} takes them. */
     public List<String> texts() {
         return values().stream().map(Column::name).toList();

@@ -1,21 +1,37 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.DeleteWhere;
+import io.tidemark.engine.command.RejectDeletion;
+import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Fields;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 
 /** Deletion by condition. */
 record DeleteRoutes(Server server) {
+
+    private static final String[] FIELDS = {"request_id", "column", "equals", "in", "prefix", "from", "to", "is_null"};
+    private static final Set<Event.Kind> ALTERATIONS =
+            Set.of(Event.Kind.ADD_COLUMN, Event.Kind.PLAN, Event.Kind.DROP_INDEX);
 
     List<Route> routes() {
         return List.of(Route.json("POST", Paths.TABLE + "/deletes", Lane.UPKEEP, this::delete)
@@ -23,22 +39,67 @@ record DeleteRoutes(Server server) {
     }
 
     private Object delete(Exchange exchange) {
-        Fields request = exchange.fields("request_id", "column", "equals", "in", "prefix", "from", "to", "is_null");
+        Fields request = exchange.fields(FIELDS);
         Target target = Target.of(server, exchange);
-        String requestId = request.text("request_id");
-        String column = request.text("column");
-        DeleteWhere command = DeleteWhere.of(target.table(), requestId, column, columns -> {
-            Condition condition = Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.table()));
-            refuseEmptyStart(condition, IndexTerms.parse(target.table().schema(), List.of(column), "delete by"));
-            return condition;
-        });
+        DeleteWhere command = parseOrReject(request, target);
+        long firstSeen = Objects.requireNonNullElse(target.firstSeen(), Objects.requireNonNullElse(target.seen(), 0L));
         if (target.seen() == null) {
             server.refuseLateCopy(target.table(), command.deletion().claim().requestId());
         }
-        DeleteWhere.Done done = target.execute(command);
+        refuseIfOvertaken(request, target, command.deletion(), firstSeen);
+        DeleteWhere.Done done = target.execute(command.afterSeeing(firstSeen, target.table()));
         return done.repeated()
                 ? Map.of("instant", done.instant(), "repeated", true)
                 : Map.of("instant", done.instant());
+    }
+
+    private DeleteWhere parseOrReject(Fields request, Target target) {
+        try {
+            return parse(request, target.table());
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.INVALID || target.table().header().level() < RejectDeletion.FEATURE_LEVEL) {
+                throw e;
+            }
+            target.execute(new RejectDeletion(nameOfCopies(request)));
+            // Only if it is still invalid can no other copy have begun before that record.
+            parse(request, server.table(target.table().name()));
+            throw ErrorCode.UNAVAILABLE.error("The table was altered meanwhile. Repeat the request.", e);
+        }
+    }
+
+    private static DeleteWhere parse(Fields request, TableState table) {
+        String requestId = request.text("request_id");
+        String column = request.text("column");
+        return DeleteWhere.of(table, requestId, column, columns -> {
+            Condition condition = Conditions.parse(request, columns, () -> InputProperties.rulesOf(table));
+            refuseEmptyStart(condition, IndexTerms.parse(table.schema(), List.of(column), "delete by"));
+            return condition;
+        });
+    }
+
+    /** A repeat of a deletion that has begun only gets its outcome, so it may come at any time. */
+    private void refuseIfOvertaken(Fields request, Target target, Deletion deletion, long firstSeen) {
+        TableState table = target.table();
+        PastRequests past = new PastRequests(server.reader(table.name()).context(), table);
+        if (deletion.pinIn(table).isPresent() || past.judge(deletion.claim()).isPresent()) {
+            return;
+        }
+        if (target.seen() instanceof Long seen
+                && table.history().tailMap(seen, false).values().stream()
+                        .anyMatch(event -> ALTERATIONS.contains(event.kind()))) {
+            throw ErrorCode.UNAVAILABLE.error("Table '" + table.name() + "' has been altered since instant " + seen
+                    + ". Look at it again, and repeat the request.");
+        }
+        if (Deletions.failedAfter(past, nameOfCopies(request), firstSeen)) {
+            throw Deletions.failedBefore(deletion.requestId());
+        }
+    }
+
+    /** A corrected request may keep its id. The log gets no value of the condition. */
+    private static String nameOfCopies(Fields request) {
+        byte[] text =
+                Arrays.stream(FIELDS).map(request::value).toList().toString().getBytes(StandardCharsets.UTF_8);
+        return "\0invalid deletion " + UUID.nameUUIDFromBytes(text);
     }
 
     /** It is what a script sends when its variable is unset. */

@@ -20,6 +20,7 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.DeletionBegun;
 import io.tidemark.timeline.change.FilesPacked;
 import io.tidemark.timeline.change.IndexFailed;
 import io.tidemark.timeline.change.RowsDeleted;
@@ -60,6 +61,7 @@ public final class Oracle implements StoreWatcher {
     private final Map<Long, Set<String>> neededByInstant = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Question> deletions = new HashMap<>();
+    private final Set<String> begunDeletions = new HashSet<>();
     private final Set<String> refused = new HashSet<>();
     private final Set<UploadName> committedUploads = new HashSet<>();
     private final Set<Long> mayFail = new HashSet<>();
@@ -130,6 +132,15 @@ public final class Oracle implements StoreWatcher {
 
     public void expectDeletion(String requestId, Question condition) {
         deletions.put(requestId, condition);
+    }
+
+    /** Whether it began, and ended with no effect. */
+    public boolean deletionFailed(String requestId) {
+        return begunDeletions.contains(requestId)
+                && model.instantOf(requestId).isEmpty()
+                && state().pins().values().stream()
+                        .noneMatch(pin -> pin.deletion() != null
+                                && pin.deletion().requestId().equals(requestId));
     }
 
     public void judgeDeleted(String requestId, long instant) {
@@ -286,7 +297,9 @@ public final class Oracle implements StoreWatcher {
         world.reachIf(
                 batch.changes().stream().filter(Committed.class::isInstance).count() > 1,
                 RarePath.BATCH_OF_SEVERAL_COMMITS);
-        batch.changes().forEach(change -> record(change, batch.timeMillis()));
+        for (int i = 0; i < batch.changes().size(); i++) {
+            record(batch.changes().get(i), batch.timeMillis(), batch.callerOf(i));
+        }
         statesBySlot.add(state());
     }
 
@@ -355,9 +368,9 @@ public final class Oracle implements StoreWatcher {
         world.reach(RarePath.PAGE_DELETED);
     }
 
-    private void record(Change change, long timeMillis) {
+    private void record(Change change, long timeMillis, @Nullable String caller) {
         TableState before = state();
-        TableState after = StateMachine.apply(before, change, timeMillis);
+        TableState after = StateMachine.apply(before, change, timeMillis, caller);
         // Snapshots of a source skip instants, which show the table as it was before.
         states.addAll(Collections.nCopies((int) after.instant() - states.size(), before));
         states.add(after);
@@ -374,6 +387,9 @@ public final class Oracle implements StoreWatcher {
             Violation.unless(!refused.contains(id), () -> "Request " + id + " was refused, and then committed");
             model.commit(after.instant(), Objects.requireNonNull(writes.get(id)));
             committedUploads.addAll(commit.claim().uploads());
+        } else if (change instanceof DeletionBegun begun) {
+            String id = begun.deletion().requestId();
+            Violation.unless(begunDeletions.add(id), () -> "Deletion " + id + " began twice");
         } else if (change instanceof RowsDeleted deleted) {
             Pin pin = Objects.requireNonNull(before.pins().get(deleted.pin()));
             String id = Objects.requireNonNull(pin.deletion()).requestId();

@@ -37,15 +37,18 @@ final class DeletionMutations {
                     "deletion-once",
                     "A repeat joins the deletion that is under way",
                     "Begin another",
-                    new Edit("DeletionBegun", "begun.requestId().equals(deletion.requestId())", "false")),
+                    new Edit("DeletionBegun", "pin.isPresent()", "false"),
+                    new Edit("Deletions", "deletion.pinIn(judged).isPresent()", "false")),
+            new Mutation(
+                    "deletion-failed",
+                    "No copy of a deletion that has failed begins it again",
+                    "Record no failure",
+                    new Edit("Deletions", "term.record(new CommitRejected(failed.nameOfFailure()));", "")),
             new Mutation(
                     "deletion-nulls",
                     "A file goes unread only if it has no nulls",
                     "Go by its bounds alone",
-                    new Edit(
-                            "FindMatches",
-                            "node.parquet().hasNoNulls(file.source(), terms.leadingColumns().getFirst())",
-                            "true")));
+                    new Edit("FindMatches", "node.parquet().hasNoNulls(file.source(), column)", "true")));
 
     private DeletionMutations() {}
 }

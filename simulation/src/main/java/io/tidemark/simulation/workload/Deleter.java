@@ -51,7 +51,8 @@ final class Deleter {
             boolean endless = asked.get(number).condition() instanceof Condition.Range range
                     && range.from() == null
                     && range.to() == null;
-            if (!forgotten && !endless && !oracle.state().header().dropped() && !oracle.explains(e)) {
+            boolean failed = e.code() == ErrorCode.REFUSED && oracle.deletionFailed(requestId);
+            if (!forgotten && !failed && !endless && !oracle.state().header().dropped() && !oracle.explains(e)) {
                 throw e;
             }
         }

@@ -2,10 +2,14 @@ package io.tidemark.simulation.reports;
 
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.core.StoreFault;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.DeleteWhere;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -22,11 +26,15 @@ import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.timeline.change.DeletionAdvanced;
+import io.tidemark.timeline.log.Author;
+import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,6 +165,62 @@ class DeletionTest {
             story.cleanAll();
 
             story.client.verify("tag");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 3600})
+    void anOutageNeverMovesItsStart(int seconds) {
+        Story.tell(1, KEYLESS, Retention.DEFAULT, Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000")), story -> {
+            String file = story.fileOf(story.write(row(1, "old"), row(2, "new")));
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.subject().equals(file),
+                            _ -> StoreFault.ofRead(StoreFault.Kind.AWAY, file, "its store is away"),
+                            Duration.ofSeconds(seconds));
+            CompletableFuture<Optional<Throwable>> failure =
+                    story.meanwhile(other -> Optional.ofNullable(catchThrowableOfType(TidemarkException.class, () -> {
+                        while (!Client.succeeds(() -> other.deleteWhere("d", tagIs("old")))) {
+                            other.process().sleep(Duration.ofSeconds(1));
+                        }
+                    })));
+            story.await("its start", () -> Deletion.holds(story.state(), 0));
+            story.write(row(3, "old"));
+
+            boolean givenUp = story.outcomeOf(failure).isPresent();
+
+            story.cluster.faults().heal();
+            assertThat(ids(story)).containsExactlyInAnyOrderElementsOf(givenUp ? List.of(1, 2, 3) : List.of(2, 3));
+            assertThat(givenUp).isEqualTo(seconds > 30);
+            assertThat(Deletion.holds(story.state(), 0)).isFalse();
+        });
+    }
+
+    @Test
+    void theNextSequencerEndsItInItsAuthorsName() {
+        Story.tell(KEYLESS, story -> {
+            story.write(row(1, "old"), row(2, "new"));
+            Machine sequencer = story.cluster.sequencer();
+            Hold search = story.hold(Story.workerStores(".vectors"));
+            story.cluster.oracle().expectDeletion("d", tagIs("old"));
+            DeleteWhere request = DeleteWhere.of(story.state(), "d", "tag", _ -> Condition.equalTo("old"));
+            story.meanwhile(other -> Client.succeeds(() -> other.through(sequencer)
+                    .ask(
+                            "delete",
+                            (server, _) -> Author.actingAs("pruner", () -> server.execute(Cluster.TABLE, request)))));
+            story.reach(search);
+
+            sequencer.crash();
+            search.release();
+            story.await(
+                    "the deletion",
+                    () -> story.cluster.oracle().model().instantOf("d").isPresent());
+
+            assertThat(story.state().history().values())
+                    .filteredOn(event -> event.kind() == Event.Kind.DELETE)
+                    .extracting(Event::caller)
+                    .containsExactly("pruner");
         });
     }
 

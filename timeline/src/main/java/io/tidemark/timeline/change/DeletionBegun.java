@@ -1,5 +1,6 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Following;
@@ -21,12 +22,14 @@ public record DeletionBegun(Deletion deletion, long receiptsJudgedAt) implements
             return new Verdict.AlreadyDone(first.getAsLong());
         }
         state.ledger().requireNoneArchivedSince(receiptsJudgedAt);
-        return state.pins().values().stream()
-                .filter(pin -> pin.deletion() instanceof Deletion begun
-                        && begun.requestId().equals(deletion.requestId()))
-                .<Verdict>map(pin -> new Verdict.AlreadyDone(pin.id()))
-                .findFirst()
-                .orElse(Verdict.RECORD);
+        OptionalLong pin = deletion.pinIn(state);
+        if (pin.isPresent()) {
+            return new Verdict.AlreadyDone(pin.getAsLong());
+        }
+        if (state.ledger().rejectedAfter(deletion.nameOfFailure(), receiptsJudgedAt)) {
+            throw ErrorCode.UNAVAILABLE.error("Another copy of the request has just failed. Repeat the request.");
+        }
+        return Verdict.RECORD;
     }
 
     @Override

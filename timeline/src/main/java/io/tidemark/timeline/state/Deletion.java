@@ -4,6 +4,7 @@ import io.tidemark.core.Since;
 import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,12 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param probe the same condition on a ready index, if there is one
  * @param searchedBelow the files with lower ids have been searched
+ * @param author the name of the token that began it
  */
 @Since(Deletion.FEATURE_LEVEL)
 public record Deletion(
-        String requestId, RowCondition condition, @Nullable RowCondition probe, long searchedBelow, List<Found> found) {
+        String requestId,
+        RowCondition condition,
+        @Nullable RowCondition probe,
+        long searchedBelow,
+        List<Found> found,
+        @Since(Deletion.LEVEL_OF_AUTHORS) @Nullable String author) {
 
     public static final int FEATURE_LEVEL = 4;
+    public static final int LEVEL_OF_AUTHORS = 5;
 
     /**
      * The matches in some files, dead ones included.
@@ -51,7 +59,25 @@ public record Deletion(
                 condition,
                 probe,
                 below,
-                Stream.concat(found.stream(), more.stream()).toList());
+                Stream.concat(found.stream(), more.stream()).toList(),
+                author);
+    }
+
+    public Deletion by(@Nullable String name) {
+        return new Deletion(requestId, condition, probe, searchedBelow, found, name);
+    }
+
+    /** The ledger remembers under this name when it failed. */
+    public String nameOfFailure() {
+        return "\0deletion " + requestId;
+    }
+
+    /** The pin of the deletion that is under way with this request id. */
+    public OptionalLong pinIn(TableState state) {
+        return state.pins().values().stream()
+                .filter(pin -> pin.deletion() instanceof Deletion begun && begun.requestId.equals(requestId))
+                .mapToLong(Pin::id)
+                .findFirst();
     }
 
     /** Whether a deletion that is under way goes by the positions of this file's rows. */

@@ -51,6 +51,10 @@ public final class FileWriter {
         position = buffer.size();
     }
 
+    public static boolean wrote(FileMetaData file) {
+        return String.valueOf(file.getCreated_by()).startsWith("tidemark version ");
+    }
+
     /** What it keeps for the footer. */
     public long memoryBytes() {
         return FOOTER_BYTES_PER_CHUNK * indexes.size();

@@ -1,0 +1,60 @@
+package io.tidemark.cli.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.format.text.CsvOptions.Apostrophes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValuesFileTest {
+
+    @TempDir
+    Path dir;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'id': 'a', 'tags': [1]}\n{'id': null}\n{'id': 1.50}\n",
+                "[\n  {'id': 'a'},\r\n  {'id': 1.50}\n]",
+                "{'instant': 3, 'rows': [{'id': 'a'}, {'id': 1.50}]}",
+                "['a', 1.50]",
+                "'a'\n1.50"
+            })
+    void jsonGivesItsValuesAsTheyWereWritten(String json) throws IOException {
+        for (String name : List.of("ids.json", "ids.JSONL", "ids.ndjson")) {
+            assertThat(read(name, json, "id")).containsExactly("a", "1.50");
+        }
+    }
+
+    @Test
+    void jsonGivesSeveralColumnsAndFieldsOfStructs() throws IOException {
+        for (String json : List.of("{'n': 1, 'to': {'town': 'York'}}", "['York', 1]", "[['York', 1]]")) {
+            assertThat(read("ids.json", json, "to.town", "n")).containsExactly(List.of("York", "1"));
+        }
+    }
+
+    @Test
+    void jsonThatWouldMatchNothingIsRefused() {
+        assertThatThrownBy(() -> read("ids.jsonl", "{'name': 'a'}", "id")).hasMessageContaining("no field 'id'");
+        assertThatThrownBy(() -> read("ids.jsonl", "{'id': 'a'", "id")).hasMessageContaining("Invalid JSON");
+        assertThatThrownBy(() -> read("ids.json", "{'id': {'0': 'a'}}", "id")).hasMessageContaining("single value");
+        assertThatThrownBy(() -> read("ids.txt", "{'id': 'a'}", "id")).hasMessageContaining(".jsonl");
+    }
+
+    @Test
+    void otherLinesInBracesAreValues() throws IOException {
+        assertThat(read("ids.txt", "{0a-1b}\n{'x': 1}", "id")).containsExactly("{0a-1b}", "{\"x\": 1}");
+    }
+
+    private List<Object> read(String name, String text, String... columns) throws IOException {
+        Path file = Files.writeString(dir.resolve(name), text.replace('\'', '"'));
+        return new ValuesFile(file, Apostrophes.AUTO).values(() -> List.of(columns), line -> line);
+    }
+}

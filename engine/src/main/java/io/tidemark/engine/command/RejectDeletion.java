@@ -1,0 +1,16 @@
+package io.tidemark.engine.command;
+
+import io.tidemark.core.Since;
+import io.tidemark.timeline.change.CommitRejected;
+
+/** Records that a deletion was called invalid, since a late copy of it may be valid, as after its column was added. */
+@Since(RejectDeletion.FEATURE_LEVEL)
+public record RejectDeletion(String nameOfCopies) implements Command {
+
+    public static final int FEATURE_LEVEL = 5;
+
+    @Override
+    public long run(Leadership leader) {
+        return leader.term().record(new CommitRejected(nameOfCopies)).instant();
+    }
+}

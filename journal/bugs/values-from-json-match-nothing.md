@@ -1,0 +1,7 @@
+# Values from JSON match nothing
+
+An outside test of a new user's steps (`journey/13`) saved a lookup as `ids.jsonl`, and gave that to `delete --values-from`. The command said that the rows were gone, and they stayed.
+
+Each line was taken for a value, braces and all. A file that ends in `.json`, `.jsonl` or `.ndjson` is now read as JSON: rows or bare values, in lines, in an array or in a read's reply. A row that lacks the column is an error, and so are such rows under another file name.
+
+It costs one request for the index's columns. The test is `ValuesFileTest`.
