@@ -70,7 +70,12 @@ def _judge(folder: Path, required: list[str]) -> int:
     verdict.required = required
     print(verdict.text())
     print(json.dumps(verdict.summary()))
-    return 0 if verdict.passed else 1
+    if verdict.passed:
+        return 0
+    # Only the end of a long log may be kept.
+    sys.stdout.flush()
+    print(verdict.text(only_failures=True), f"The record is in {folder}", sep="\n", file=sys.stderr)
+    return 1
 
 
 def _parser() -> argparse.ArgumentParser:

@@ -160,35 +160,12 @@ class JudgeTest(unittest.TestCase):
         sample.doctor("prefix", rows(8, low, high) | {"stats": {"files_scanned": 0, "data_reads": 1}})
         self.assertIn(Promise.INDEX_ANSWERS, sample.verdict().violations)
 
-    def test_progress_may_fall_only_across_a_purge(self) -> None:
-        def falls_rightly(kind: str, purge: bool, seconds_after: float, code: int = 200, failure: str = "") -> bool:
-            sample = fall_after_an_expiry()
-            reply = {"failure": failure, "instant": 4, "oldest_instant": 2}
-            sample.add("purge", kind, {"purge": purge}, reply, {}, code)
-            sample.calls["purge"].start = sample.calls["progress"].start + seconds_after
-            sample.calls["purge"].end = sample.calls["purge"].start + 0.1
-            return Promise.DURABLE_PROGRESS not in sample.verdict().violations
-
-        self.assertTrue(falls_rightly("clean", True, 0.5))
-        self.assertTrue(falls_rightly("clean", True, -3, 0, "TimeoutError"))
-        self.assertFalse(falls_rightly("clean", True, -3))
-        self.assertFalse(falls_rightly("clean", True, -1000, 0, "TimeoutError"))
-        self.assertFalse(falls_rightly("clean", True, 3))
-        self.assertFalse(falls_rightly("clean", False, 0.5))
-        self.assertFalse(falls_rightly("compact", True, 0.5))
-        self.assertFalse(falls_rightly("clean", True, 0.5, 0, "ConnectionRefusedError"))
-
-    def test_a_purge_explains_no_fall_if_nothing_has_expired(self) -> None:
-        for code, reply in ((200, {"instant": 4, "oldest_instant": 1}), (503, {"error": "unavailable"})):
-            sample = fall_after_an_expiry()
-            low = sample.calls["more progress"]
-            sample.add("purge", "clean", {"purge": True}, reply, {}, code)
-            sample.calls["purge"].start, sample.calls["purge"].end = low.start - 0.2, low.start - 0.1
-            if code != 200:
-                self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
-                sample.add("later", "clean", {}, {"instant": 4, "oldest_instant": 1})
-                sample.calls["later"].start, sample.calls["later"].end = low.end + 0.1, low.end + 0.2
-            self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
+    def test_progress_may_not_fall_across_a_purge(self) -> None:
+        sample = fall_after_an_expiry()
+        low = sample.calls["more progress"]
+        sample.add("purge", "clean", {"purge": True}, {"instant": 4, "oldest_instant": 2})
+        sample.calls["purge"].start, sample.calls["purge"].end = low.start - 0.2, low.start - 0.1
+        self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
 
     def test_one_question_to_an_index_on_a_list_has_one_order(self) -> None:
         for prefix, judged in (("E", True), ("E1", False)):
@@ -215,29 +192,6 @@ class JudgeTest(unittest.TestCase):
             refusal = {"error": "invalid", "message": "The input lacks the columns [weight]"}
             sample.add("wipe", "commit", {"request_id": "r7", "files": ["file"], "upsert": True}, refusal, {}, 400)
             self.assertEqual(Promise.HONEST_ERRORS not in sample.verdict().violations, honest)
-
-    def test_a_purge_runs_only_once(self) -> None:
-        for code, reply in ((200, {"instant": 4, "oldest_instant": 2}), (503, {"error": "unavailable"})):
-            sample = fall_after_an_expiry()
-            sample.add("later", "status", {}, status("building", 2), sample.calls["progress"].note)
-            sample.calls["later"].start = sample.calls["ready"].start - 0.4
-            sample.calls["later"].end = sample.calls["ready"].start - 0.3
-            sample.add("purge", "clean", {"purge": True}, reply, {}, code)
-            sample.calls["purge"].start = 0
-            self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
-            sample.doctor("ready", status("ready", 0))
-            self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
-
-    def test_a_reading_that_began_after_a_purge_still_counts_beside_a_slow_one(self) -> None:
-        sample = fall_after_an_expiry()
-        slow = sample.calls["more progress"]
-        sample.add("purge", "clean", {"purge": True}, {"instant": 4, "oldest_instant": 2})
-        sample.calls["purge"].start, sample.calls["purge"].end = slow.start - 0.2, slow.start - 0.1
-        self.assertNotIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
-        slow.end = slow.start + 3
-        sample.add("quick", "status", {}, status("building", 9), slow.note)
-        sample.calls["quick"].start, sample.calls["quick"].end = slow.start + 1, slow.start + 2
-        self.assertIn(Promise.DURABLE_PROGRESS, sample.verdict().violations)
 
     def test_an_unknown_commit_may_appear_whole(self) -> None:
         sample = Sample()

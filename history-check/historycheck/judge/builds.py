@@ -8,19 +8,6 @@ from ..record import Call
 from .order import HighWater
 from .verdict import Promise, Verdict
 
-_SECONDS_THAT_A_PURGE_MAY_BE_LATE = 120
-_SECONDS_TO_RESET_ALL_SEGMENTS = 5
-
-
-@dataclass
-class Purge:
-    """When it may have run. It runs once, so the first fall of progress that it explains has `placed` it."""
-
-    start: float
-    end: float
-    oldest_instant: float
-    placed: bool = False
-
 
 @dataclass
 class Build:
@@ -31,8 +18,6 @@ class Build:
     include: list[str]
     calls: list[Call]
     name_reused: float
-    purges: list[Purge]
-    horizons: list[Call]
 
     def first_sent(self, kind: str) -> float:
         return min((call.start for call in self.calls if call.kind == kind), default=inf)
@@ -52,14 +37,6 @@ def gather_builds(calls: list[Call]) -> list[Build]:
     for call in calls:
         if "build" in call.note:
             by_build[call.note["build"]].append(call)
-    purges = [
-        Purge(call.start, call.end, call.reply["oldest_instant"])
-        if call.ok
-        else Purge(call.start, call.end + _SECONDS_THAT_A_PURGE_MAY_BE_LATE, inf)
-        for call in calls
-        if call.kind == "clean" and call.request.get("purge") and _may_have_run(call)
-    ]
-    horizons = [call for call in calls if call.ok and "oldest_instant" in call.reply]
     builds = []
     name_reused: dict[str, float] = {}
     for _, own in sorted(by_build.items(), reverse=True):
@@ -68,13 +45,9 @@ def gather_builds(calls: list[Call]) -> list[Build]:
         reused = name_reused.get(name, inf)
         columns, include = creation.request["columns"], creation.request.get("include", [])
         certain = [call for call in own if call.end < reused]
-        builds.append(Build(name, columns, include, certain, reused, purges, horizons))
+        builds.append(Build(name, columns, include, certain, reused))
         name_reused[name] = creation.start
     return builds
-
-
-def _may_have_run(call: Call) -> bool:
-    return call.ok or (call.unknown and "ConnectionRefused" not in call.reply.get("failure", ""))
 
 
 def judge_build(build: Build, verdict: Verdict) -> None:
@@ -119,41 +92,14 @@ def _judge_states(build: Build, verdict: Verdict) -> None:
 
 
 def _judge_progress(build: Build, verdict: Verdict) -> None:
-    """Only a purge has rows sorted again, and only once files have expired during the build."""
-    readings = sorted((call for call in build.statuses if call.reply["state"] != "failed"), key=lambda call: call.end)
-    counted = readings
-    progress = HighWater((call.reply["rows_done"], call) for call in counted)
+    readings = [call for call in build.statuses if call.reply["state"] != "failed"]
+    progress = HighWater((call.reply["rows_done"], call) for call in readings)
     for call in readings:
         done, witness = progress.before(call.start)
         rows = call.reply["rows_done"]
-        if rows < done and (purge := _purge_before(call, counted, build)):
-            counted = [one for one in readings if one is call or one.start > min(call.end, purge.end)]
-            progress = HighWater((one.reply["rows_done"], one) for one in counted)
-        else:
-            verdict.require(
-                Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
-            )
-
-
-def _purge_before(low: Call, readings: list[Call], build: Build) -> Purge | None:
-    """One that may have run between every higher reading and this one."""
-    higher = [one for one in readings if one.end < low.start and one.reply["rows_done"] > low.reply["rows_done"]]
-    if not higher or any(one.reply["state"] == "ready" for one in higher):
-        return None
-    since = max(one.start for one in higher)
-    created = build.first_sent("create_index")
-    at_first = max((one.reply["oldest_instant"] for one in build.horizons if one.end < created), default=0)
-    by_now = min((one.reply["oldest_instant"] for one in build.horizons if one.start > low.end), default=inf)
-    between = (
-        one
-        for one in build.purges
-        if one.start < low.end and one.end > since and min(by_now, one.oldest_instant) > at_first
-    )
-    purge = min(between, key=lambda one: one.end, default=None)
-    if purge and not purge.placed:
-        purge.start, purge.end = max(purge.start, since), min(purge.end, low.end + _SECONDS_TO_RESET_ALL_SEGMENTS)
-        purge.placed = True
-    return purge
+        verdict.require(
+            Promise.DURABLE_PROGRESS, rows >= done, call, "has", rows, "rows done after", witness, "had", done
+        )
 
 
 def _judge_serving(build: Build, verdict: Verdict) -> None:

@@ -47,11 +47,13 @@ class Verdict:
     def _lacking(self) -> list[str]:
         return [name for name in self.required if not self.figures.get(name)]
 
-    def text(self) -> str:
+    def text(self, only_failures: bool = False) -> str:
         lines = []
         for promise in Promise:
             broken = self.violations.get(promise, [])
             outcome = f"BROKEN {len(broken)}x" if broken else "kept" if self.checks[promise] else "UNTESTED"
+            if only_failures and outcome == "kept":
+                continue
             lines.append(f"{outcome:<12}{self.checks[promise]:>8} checks  {promise.value}")
             lines += [f"    {evidence[:600]}" for evidence in broken[:5]]
         return "\n".join(lines + [f"UNTESTED: the record has no {name}" for name in self._lacking])

@@ -41,54 +41,31 @@ final class BuildFailures {
         }
         StoreFault.unreadIn(setback)
                 .filter(location -> term.node().store().health().standingOf(location) == Standing.AWAY)
-                .ifPresent(location -> sortPiecesAgain(term.confirmedState(), location, setback));
+                .ifPresent(location -> sortPiecesAgain(location, setback));
         inquiry.proveLasting(setback).ifPresent(this::fail);
         throw setback;
     }
 
     private void onDamage(DamagedObjectException damage) {
-        TableState state = term.confirmedState();
-        state.retainedLives(damage.location())
+        term.confirmedState().retainedLives(damage.location())
                 .map(DataFile::source)
                 .findFirst()
                 .flatMap(file -> inquiry.proveLost(file, damage))
                 .ifPresent(this::fail);
-        sortPiecesAgain(state, damage.location(), damage);
+        sortPiecesAgain(damage.location(), damage);
     }
 
-    private void sortPiecesAgain(TableState state, String location, TidemarkException damage) {
-        for (Segment segment : state.index(index.id()).backfill().segments().values()) {
-            segment.pieces().values().stream()
-                    .filter(piece -> IndexTasks.holds(piece.run(), location))
-                    .findFirst()
-                    .ifPresent(piece -> sortAgain(segment, piece, damage));
-        }
-    }
-
-    /**
-     * The merged ranges stay too, unless the piece has lost a file and so would number its rows differently, or has to be
-     * sorted in steps.
-     */
-    private void sortAgain(Segment segment, Segment.Piece piece, TidemarkException damage) {
-        LOG.warn("Sorting a piece again. {}", damage.getMessage());
+    private void sortPiecesAgain(String location, TidemarkException damage) {
         try (Job job = Job.backfilling(term, index.id())) {
-            TableState state = term.confirmedState();
-            // Erasure may have reset the segment meanwhile.
-            if (!(state.index(index.id()).backfill().segments().get(segment.fromId()) instanceof Segment current)) {
-                return;
+            for (Segment segment : term.confirmedState().index(index.id()).backfill().segments().values()) {
+                segment.pieces().values().stream()
+                        .filter(piece -> IndexTasks.holds(piece.run(), location))
+                        .findFirst()
+                        .ifPresent(piece -> {
+                            LOG.warn("Sorting a piece again. {}", damage.getMessage());
+                            new PieceRenewal(term, job, index).sortAgain(segment, piece);
+                        });
             }
-            List<DataFile> files =
-                    state.retainedFiles(piece.fromId(), piece.toId()).toList();
-            if (piece.partial()
-                    || (files.size() == 1 && piece.run().shards().size() > 1)
-                    || files.size() != piece.run().fileIds().length) {
-                SoundPieces.keep(term, index.id(), current, other -> other.fromId() != piece.fromId());
-                return;
-            }
-            Run run =
-                    job.await(IndexTasks.index(job, new TaskGroup(Lane.BUILD), index, files, IndexFiles.Purpose.PIECE));
-            term.record(new PieceReplaced(
-                    index.id(), segment.fromId(), new Segment.Piece(piece.fromId(), piece.toId(), run)));
         } catch (TidemarkException setback) {
             meet(setback);
         }

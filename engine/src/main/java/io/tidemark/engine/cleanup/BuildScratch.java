@@ -1,7 +1,8 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.ages.FirstListings;
-import io.tidemark.engine.build.SoundPieces;
+import io.tidemark.engine.build.PieceRenewal;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Rounds;
@@ -22,7 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * Rids a running build of the entries of expired files. The pieces that have some are sorted again, and whatever else the
+ * Rids a running build of the entries of expired files. The pieces that have some are written again, and whatever else the
  * build has written and no longer needs is deleted, which otherwise waits for its end.
  */
 final class BuildScratch {
@@ -85,11 +86,10 @@ final class BuildScratch {
         term.backfills().whileHalted(term, indexId, () -> {
             TableState halted = term.confirmedState();
             if (halted.indexes().get(indexId) instanceof Index index && index.building()) {
-                // A merge that went on would take up the unrecorded outputs of its earlier tasks.
-                index.backfill().segments().values().stream()
-                        .filter(segment -> segment.cuts() != null || hasExpiredEntries(halted, segment))
-                        .forEach(segment ->
-                                SoundPieces.keep(term, indexId, segment, piece -> !hasExpiredEntries(halted, piece)));
+                try (Job job = Job.under(term, indexId)) {
+                    PieceRenewal renewal = new PieceRenewal(term, job, index.spec());
+                    index.backfill().segments().values().forEach(segment -> renewal.dropExpiredEntries(halted, segment));
+                }
                 retainedWhenClean.put(indexId, retainedFiles(halted, index));
             }
             needed.addAll(NamedObjects.among(term.confirmedState(), written));
@@ -106,11 +106,6 @@ final class BuildScratch {
     }
 
     private static boolean hasExpiredEntries(TableState state, Segment segment) {
-        return segment.pieces().values().stream().anyMatch(piece -> hasExpiredEntries(state, piece));
-    }
-
-    private static boolean hasExpiredEntries(TableState state, Segment.Piece piece) {
-        return piece.run().retaining(state::retains).coveredRowCount()
-                < piece.run().rows();
+        return segment.pieces().values().stream().anyMatch(piece -> PieceRenewal.hasExpiredEntries(state, piece));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import java.util.stream.IntStream;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
@@ -41,6 +42,7 @@ public final class Sequencer implements AutoCloseable {
             Change change,
             @Nullable EncodedChange encoded,
             @Nullable String caller,
+            boolean joinsPrevious,
             CompletableFuture<Outcome> reply) {}
 
     /** A reply that waits for its batch to be durable. */
@@ -139,19 +141,35 @@ public final class Sequencer implements AutoCloseable {
      * @param patience how long it may wait to share a batch. Background work waits, so that commits don't queue behind it.
      */
     public CompletableFuture<Outcome> submit(Change change, Duration patience) {
-        Request request = new Request(
-                change, change.large() ? new EncodedChange(change) : null, Author.current(), new CompletableFuture<>());
+        EncodedChange encoded = change.large() ? new EncodedChange(change) : null;
+        Request request = new Request(change, encoded, Author.current(), false, new CompletableFuture<>());
+        enqueue(List.of(request), patience);
+        return request.reply();
+    }
+
+    /** As {@link #submit}, but in one batch, so that neither a reader nor a successor finds a state between these changes. */
+    public List<CompletableFuture<Outcome>> submitTogether(List<Change> together, Duration patience) {
+        List<Request> requests = IntStream.range(0, together.size())
+                .mapToObj(place ->
+                        new Request(together.get(place), null, Author.current(), place > 0, new CompletableFuture<>()))
+                .toList();
+        enqueue(requests, patience);
+        return requests.stream().map(Request::reply).toList();
+    }
+
+    private void enqueue(List<Request> requests, Duration patience) {
         boolean wasIdle;
         CompletableFuture<Void> sleeper;
         synchronized (this) {
             if (ended.isDone()) {
-                return CompletableFuture.failedFuture(deposed());
+                requests.forEach(request -> request.reply().completeExceptionally(deposed()));
+ return;
             }
             long due = scheduler.nanoTime() + patience.toNanos();
             if (queue.isEmpty() || due - dueNanos < 0) {
                 dueNanos = due;
             }
-            queue.add(request);
+            queue.addAll(requests);
             sleeper = wakeUp;
             wasIdle = !hasThread;
             hasThread = true;
@@ -161,7 +179,6 @@ public final class Sequencer implements AutoCloseable {
             // A thread that the caller started would share the limits of its request.
             scheduler.after(Duration.ZERO, this::run);
         }
-        return request.reply();
     }
 
     /** A change is about to come, so the checks that a quiet spell calls for can run while it is prepared. */
@@ -227,9 +244,11 @@ public final class Sequencer implements AutoCloseable {
                         .limit(MAX_BATCH_CHANGES)
                         .takeWhile(request -> request.encoded() == null)
                         .count();
-                return Stream.generate(queue::remove)
-                        .limit(Math.min(queue.size(), Math.max(1, small)))
-                        .toList();
+                List<Request> batch = new ArrayList<>();
+                while (!queue.isEmpty() && (batch.size() < Math.max(1, small) || queue.element().joinsPrevious())) {
+                    batch.add(queue.remove());
+                }
+                return batch;
             }
             wakeUp = signal;
         }
