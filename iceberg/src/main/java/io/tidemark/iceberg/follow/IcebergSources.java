@@ -53,9 +53,6 @@ public final class IcebergSources implements Sources, AutoCloseable {
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(30);
     private static final Duration GAP_OF_RECONNECTS = Duration.ofSeconds(10);
 
-    /** What a failed connection may repeat of its address. */
-    private static final Pattern SECRETS = Pattern.compile("(?i)(?<=://)[^/@\\s]+(?=@)|(?<=password=)[^&;\\s]+");
-
     private final Scheduler scheduler;
     private final ObjectStore ownStore;
     private final Function<String, ImportPolicy> policies;
@@ -186,10 +183,6 @@ public final class IcebergSources implements Sources, AutoCloseable {
         catalogs.keySet().forEach(name -> CatalogFileIO.unregister(registration + name));
     }
 
-    static String withoutSecrets(String message) {
-        return SECRETS.matcher(message).replaceAll("***");
-    }
-
     private StoreFileIO guarded(String catalog, ObjectStore store) {
         ImportPolicy policy = policies.apply(catalog);
         return new StoreFileIO(store, path -> policy.check(IcebergPaths.toUri(path)));
@@ -245,7 +238,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     .toList();
             for (Throwable cause : causes) {
                 if (cause instanceof TidemarkException own) {
-                    throw own;
+                    throw catalog.secrets().hiddenIn(own);
                 }
             }
             if (!loading.isDone()) {
@@ -259,7 +252,7 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     .distinct()
                     .collect(Collectors.joining(": "));
             throw ErrorCode.UNAVAILABLE.error(
-                    "Cannot load " + name.table() + " from catalog '" + name.catalog() + "': " + withoutSecrets(why));
+                    "Cannot load " + name.table() + " from catalog '" + name.catalog() + "': " + catalog.secrets().hiddenIn(why));
         }
     }
 }

@@ -200,7 +200,7 @@ final class NamedPlace extends ForwardingStore {
                     return fresh;
                 }
             } catch (RuntimeException e) {
-                why = IcebergSources.withoutSecrets(String.valueOf(e.getMessage()));
+                why = new CatalogSecrets(catalogs.getOrDefault(table.catalog(), Map.of())).hiddenIn(String.valueOf(e.getMessage()));
             }
         }
         if (why == null) {

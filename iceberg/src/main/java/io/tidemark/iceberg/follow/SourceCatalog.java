@@ -124,6 +124,10 @@ final class SourceCatalog implements AutoCloseable {
         return operations.current();
     }
 
+    CatalogSecrets secrets() {
+        return new CatalogSecrets(properties);
+    }
+
     static TableIdentifier identifierOf(SourceName source) {
         return TableIdentifier.of(source.levels().toArray(String[]::new));
     }

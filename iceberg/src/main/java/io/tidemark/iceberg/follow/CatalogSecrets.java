@@ -1,0 +1,63 @@
+package io.tidemark.iceberg.follow;
+
+import io.tidemark.core.TidemarkException;
+import java.util.Objects;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Keeps a catalog's secrets out of messages, which its client may fill with anything that it was given. */
+record CatalogSecrets(Map<String, String> properties) {
+    private static final String MASK = "***";
+    private static final String SECRET_WORD = "(?i:pass|pwd|secret|token|credential|key|sig)";
+    private static final Pattern SECRET_NAME =
+            Pattern.compile("header\\..*|.*(?i:pass(word|wd|phrase)?|pwd|secret|token|credential|key)");
+    private static final Pattern ADDRESS_NAME = Pattern.compile(".*(?i:uri|url|endpoint)");
+    private static final Pattern BARE_ADDRESS = Pattern.compile("[^@?;=]*");
+
+    /** No syntax is common to all drivers, so these only find the parts of an address that a message may have alone. */
+    private static final Pattern LOGIN = Pattern.compile("(?://[^:/@]*:|:[^:/@]+/|//)(.+)@");
+
+    private static final Pattern PARAMETER = Pattern.compile(SECRET_WORD + "\\w*=([^&]+)");
+
+    /** Of addresses that the catalog itself has named. */
+    private static final Pattern USUAL_SPELLINGS = Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+");
+
+    String hiddenIn(String message) {
+        String hidden = properties.entrySet().stream()
+                .flatMap(property -> secretsOf(property.getKey(), property.getValue()))
+                .flatMap(secret -> Stream.of(secret, URLEncoder.encode(secret, StandardCharsets.UTF_8)))
+                .map(String::strip)
+                .filter(secret -> !secret.isEmpty())
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .reduce(message, (text, secret) -> text.replace(secret, MASK));
+        return USUAL_SPELLINGS.matcher(hidden).replaceAll(MASK);
+    }
+
+    /** The log prints an error's causes too. */
+    TidemarkException hiddenIn(TidemarkException error) {
+        return Stream.<Throwable>iterate(error, Objects::nonNull, Throwable::getCause)
+                        .map(cause -> String.valueOf(cause.getMessage()))
+                        .allMatch(message -> message.equals(hiddenIn(message)))
+                ? error
+                : error.code().error(hiddenIn(error.getMessage()));
+    }
+
+    private static Stream<String> secretsOf(String name, String value) {
+        if (SECRET_NAME.matcher(name).matches()) {
+            // As in "id:secret" and "Bearer token".
+            return Stream.of(value, value.replaceFirst("^[^: ]*[: ]", ""));
+        }
+        if (!ADDRESS_NAME.matcher(name).matches() || BARE_ADDRESS.matcher(value).matches()) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                Stream.of(value),
+                Stream.of(LOGIN, PARAMETER)
+                        .flatMap(part -> part.matcher(value).results())
+                        .map(found -> found.group(1)));
+    }
+}

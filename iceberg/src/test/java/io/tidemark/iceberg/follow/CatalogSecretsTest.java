@@ -1,0 +1,67 @@
+package io.tidemark.iceberg.follow;
+
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.FolderStore;
+import io.tidemark.timeline.state.SourceName;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.ImportPolicy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.util.Throwables;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatalogSecretsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "jdbc, jdbc:none://127.0.0.1/lake?user=etl&password=x;madeup7",
+        "jdbc, jdbc:none://127.0.0.1/lake?user=etl&anything=madeup7",
+        "jdbc, jdbc:none://etl:x/madeup7@127.0.0.1/lake",
+        "jdbc, jdbc:none://etl:x@madeup7@127.0.0.1/lake",
+        "jdbc, jdbc:none://127.0.0.1;UID=token;PWD=madeup7",
+        "jdbc, jdbc:none:thin:etl/madeup7@127.0.0.1/lake",
+        "rest, http://etl:x madeup7@127.0.0.1/",
+        "hive, thrift://etl:x madeup7@127.0.0.1/"
+    })
+    void aFailedLookRepeatsNoSecretOfTheAddress(String type, String uri, @TempDir Path folder) {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                FolderStore store = new FolderStore(folder);
+                IcebergSources sources = new IcebergSources(
+                        Map.of("lake", Map.of("type", type, "uri", uri, "warehouse", folder.toString())),
+                        store,
+                        new ImportPolicy(List.of(), List.of()),
+                        scheduler)) {
+            assertThatThrownBy(() -> sources.look(new SourceName("lake", "db.t")))
+                    .isInstanceOf(TidemarkException.class)
+                    .satisfies(e -> assertThat(Throwables.getStackTrace(e)).doesNotContain("madeup7"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "token, made+up7",
+        "credential, client:made+up7",
+        "jdbc.password, made+up7",
+        "header.Authorization, Bearer made+up7",
+        "s3.secret-access-key, made+up7",
+        "uri, https://etl:made+up7@lake.example/",
+        "oauth2-server-uri, https://lake.example/?api_key=made+up7&x=1"
+    })
+    void aCatalogThatEchoesASecretTellsNobody(String property, String value) {
+        assertThat(new CatalogSecrets(Map.of(property, value)).hiddenIn("Bad login 'made+up7' in s=made%2Bup7"))
+                .isEqualTo("Bad login '***' in s=***");
+    }
+
+    @Test
+    void anAddressWithNoRoomForASecretStays() {
+        String message = "Connect to http://lake.example:8181/api failed";
+        assertThat(new CatalogSecrets(Map.of("uri", "http://lake.example:8181/api")).hiddenIn(message))
+                .isEqualTo(message);
+    }
+}

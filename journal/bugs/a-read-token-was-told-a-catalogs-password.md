@@ -1,0 +1,12 @@
+# A read token was told a catalog's password
+
+**Found by** an outside test of open leads, `leads/04`. While a JDBC catalog was away, the 503 of a read and the node's log had the secret of its address, in six spellings of eight.
+
+**Cause.** Iceberg's message repeats the whole address, and we masked two spellings by a pattern. Drivers share no syntax, so no pattern can know them all.
+
+**Fix.** `CatalogSecrets` goes by what was configured. An address that has room for a secret, which is any with `@`, `?`, `;` or `=`, is masked whole. So are its login, its secret parameters and every secret property, also when URL-encoded.
+Our own errors from a catalog's client pass through it too, with their causes, which the log prints.
+
+**Cost.** Such a message no longer shows the address. It still names the catalog.
+
+**Test.** `CatalogSecretsTest`. Seven of its eight addresses leaked before the change.
