@@ -3,19 +3,14 @@ package io.tidemark.engine.build;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
-import io.tidemark.format.run.Run;
 import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.change.IndexFailed;
-import io.tidemark.timeline.change.PieceReplaced;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Segment;
 import io.tidemark.timeline.state.TableState;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +42,8 @@ final class BuildFailures {
     }
 
     private void onDamage(DamagedObjectException damage) {
-        term.confirmedState().retainedLives(damage.location())
+        term.confirmedState()
+                .retainedLives(damage.location())
                 .map(DataFile::source)
                 .findFirst()
                 .flatMap(file -> inquiry.proveLost(file, damage))
@@ -57,7 +53,11 @@ final class BuildFailures {
 
     private void sortPiecesAgain(String location, TidemarkException damage) {
         try (Job job = Job.backfilling(term, index.id())) {
-            for (Segment segment : term.confirmedState().index(index.id()).backfill().segments().values()) {
+            for (Segment segment : term.confirmedState()
+                    .index(index.id())
+                    .backfill()
+                    .segments()
+                    .values()) {
                 segment.pieces().values().stream()
                         .filter(piece -> IndexTasks.holds(piece.run(), location))
                         .findFirst()

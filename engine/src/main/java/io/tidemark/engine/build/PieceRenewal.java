@@ -1,10 +1,10 @@
 package io.tidemark.engine.build;
 
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.engine.task.Lane;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.task.Lane;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.MergePlan;
 import io.tidemark.format.run.RangeMerge;
@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+
 /**
  * Makes a backfill's pieces again. Each stays recorded until its successor is stored, and that counts the same rows, so the
  * build's progress never goes back. No other job of the build may be running.
@@ -44,7 +45,8 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
     /** The merged ranges stay, unless the piece has lost a file and so numbers its rows differently. */
     void sortAgain(Segment segment, Segment.Piece piece) {
         Segment.Piece renewed = successor(piece, sorted(piece));
-        if (!piece.partial() && Arrays.equals(piece.run().fileIds(), renewed.run().fileIds())) {
+        if (!piece.partial()
+                && Arrays.equals(piece.run().fileIds(), renewed.run().fileIds())) {
             term.record(new PieceReplaced(index.id(), segment.fromId(), renewed));
         } else {
             restart(segment.plus(renewed));
@@ -57,7 +59,8 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
         Map<Long, CompletableFuture<Run>> filtering = new TreeMap<>();
         segment.pieces().values().stream()
                 .filter(piece -> hasExpiredEntries(state, piece))
-                .forEach(piece -> filtering.put(piece.fromId(), filtered(piece.run().retaining(state::retains), group)));
+                .forEach(piece ->
+                        filtering.put(piece.fromId(), filtered(piece.run().retaining(state::retains), group)));
         term.board().seal(group);
         Segment renewed = segment;
         for (Segment.Piece piece : segment.pieces().values()) {
@@ -72,7 +75,8 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
             long cut = term.record(new SegmentCut(index.id(), segment.fromId(), cuts.points()))
                     .instant();
             recordTogether(segment.ranges().entrySet().stream()
-                    .map(range -> new RangeMerged(index.id(), segment.fromId(), cut, range.getKey(), range.getValue())));
+                    .map(range ->
+                            new RangeMerged(index.id(), segment.fromId(), cut, range.getKey(), range.getValue())));
         }
     }
 
@@ -113,7 +117,9 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
         return new Run(
                 new long[] {file.id()},
                 new int[] {rows},
-                job.awaitAll(steps).stream().flatMap(done -> done.list().stream()).toList());
+                job.awaitAll(steps).stream()
+                        .flatMap(done -> done.list().stream())
+                        .toList());
     }
 
     /** The rows of expired files follow as a dropped file with no entries. */

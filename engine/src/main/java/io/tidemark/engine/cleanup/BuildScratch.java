@@ -1,9 +1,9 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.engine.job.Job;
 import io.tidemark.engine.ages.FirstListings;
 import io.tidemark.engine.build.PieceRenewal;
 import io.tidemark.engine.job.Effort;
+import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
@@ -88,7 +88,10 @@ final class BuildScratch {
             if (halted.indexes().get(indexId) instanceof Index index && index.building()) {
                 try (Job job = Job.under(term, indexId)) {
                     PieceRenewal renewal = new PieceRenewal(term, job, index.spec());
-                    index.backfill().segments().values().forEach(segment -> renewal.dropExpiredEntries(halted, segment));
+                    index.backfill()
+                            .segments()
+                            .values()
+                            .forEach(segment -> renewal.dropExpiredEntries(halted, segment));
                 }
                 retainedWhenClean.put(indexId, retainedFiles(halted, index));
             }

@@ -58,6 +58,7 @@ final class DeleteSearch {
     private final Map<Optional<String>, List<Deletion>> byEquality = new HashMap<>();
     private final Set<Long> scanned = new TreeSet<>();
     private final Set<Long> dividedEarly = new TreeSet<>();
+    private final Set<Long> logged = new TreeSet<>();
     private final List<Deletion> equalities;
     private final Job job;
     private final DeleteLogWriter log;
@@ -203,6 +204,7 @@ final class DeleteSearch {
             long firstInstant) {
         if (!targets.isEmpty() && found.hashed() instanceof Suspects.Hashed hashed) {
             loggedKey = hashed.columns();
+            logged.addAll(targets.keySet());
             doubts.log(
                     hashed,
                     deletions.stream().filter(DeleteSearch::isAddedEquality).toList(),
@@ -297,7 +299,9 @@ final class DeleteSearch {
     private Target target(long id) {
         Target target = round.target(id, null);
         RoaringBitmap few = suspects.rows().getOrDefault(id, new RoaringBitmap());
+        // A new vector stands for all that the log has of its file, so it needs the deletes of the logged batches too.
         boolean whole = scanned.contains(id)
+                || logged.contains(id)
                 || few.getLongCardinality() * ROWS_PER_SUSPECT > target.file().rows();
         return new Target(
                 Objects.requireNonNullElse(job.snapshot().file(id), target.file()),

@@ -1,11 +1,11 @@
 package io.tidemark.iceberg.follow;
 
 import io.tidemark.core.TidemarkException;
-import java.util.Objects;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 

@@ -31,7 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -251,8 +250,8 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     .filter(Objects::nonNull)
                     .distinct()
                     .collect(Collectors.joining(": "));
-            throw ErrorCode.UNAVAILABLE.error(
-                    "Cannot load " + name.table() + " from catalog '" + name.catalog() + "': " + catalog.secrets().hiddenIn(why));
+            throw ErrorCode.UNAVAILABLE.error("Cannot load " + name.table() + " from catalog '" + name.catalog() + "': "
+                    + catalog.secrets().hiddenIn(why));
         }
     }
 }

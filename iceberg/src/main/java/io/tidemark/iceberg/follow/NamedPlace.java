@@ -200,7 +200,8 @@ final class NamedPlace extends ForwardingStore {
                     return fresh;
                 }
             } catch (RuntimeException e) {
-                why = new CatalogSecrets(catalogs.getOrDefault(table.catalog(), Map.of())).hiddenIn(String.valueOf(e.getMessage()));
+                why = new CatalogSecrets(catalogs.getOrDefault(table.catalog(), Map.of()))
+                        .hiddenIn(String.valueOf(e.getMessage()));
             }
         }
         if (why == null) {

@@ -1,13 +1,13 @@
 package io.tidemark.iceberg.follow;
 
-import io.tidemark.core.SystemScheduler;
-import io.tidemark.store.FolderStore;
-import io.tidemark.timeline.state.SourceName;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.store.ImportPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.SourceName;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

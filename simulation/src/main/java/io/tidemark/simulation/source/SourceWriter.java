@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,6 +93,24 @@ public final class SourceWriter {
         keyWidths = List.of(1);
         sequence++;
         write(true);
+    }
+
+    /** One equality delete file on the first column, for all partitions. */
+    public void deleteEverywhere(List<Object> values) {
+        sequence++;
+        List<Column> key = source.schema().columns().subList(0, 1);
+        SourceFile file = new SourceFile(
+                parquet(key, values.stream().map(value -> new Object[] {value}).toList()),
+                0,
+                values.size(),
+                new Provenance(sequence, ""),
+                Map.of(),
+                new SourceFile.Deletes(List.of(key.getFirst().id()), true, null, null));
+        Set<Object> deleted = new HashSet<>(values);
+        List<Object[]> gone = source.current().rows().stream()
+                .filter(row -> deleted.contains(row[0]))
+                .toList();
+        commit(List.of(file), List.of(), gone, List.of());
     }
 
     /** Changes the current snapshot and keeps its id, so the table is as if following had missed something. */

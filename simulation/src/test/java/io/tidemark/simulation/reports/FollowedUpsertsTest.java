@@ -13,11 +13,14 @@ import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -175,6 +178,43 @@ class FollowedUpsertsTest {
                             () -> story.state().index("leg").coverage().debt().isEmpty());
                     assertThat(story.equalTo("leg", 1L)).hasSize(firstSmallId + smallFiles);
                 });
+    }
+
+    @Test
+    void aFileKeepsItsLoggedFirstDeletesWhenALaterBatchGivesItAVector() {
+        int keysInABatch = 1 << 20;
+        tell(
+                writer -> {
+                    rowsInAWrite = 1;
+                    IntStream.range(0, 140).forEach(_ -> writer.appendForNow());
+                    writer.deleteEverywhere(IntStream.range(2, 2 + keysInABatch)
+                            .<Object>mapToObj(id -> "p" + id)
+                            .toList());
+                    writer.deleteEverywhere(List.of("p0"));
+                },
+                (story, _) -> {
+                    assertThat(Following.lacksDeletes(story.state())).isTrue();
+                    story.client.execute(new CreateIndex(
+                            new IndexPlanned("covering", "leg", List.of("leg"), Layout.SORTED, 0, List.of("id"))));
+                    story.build(Layout.HASH, "id");
+
+                    assertThat(story.state().tail().log().sourceKey()).isNotNull();
+                    assertThat(story.equalTo("leg", 1L)).containsExactly("p1");
+                });
+    }
+
+    @Test
+    void aTableWhoseDeletesAnEarlierReleaseLoggedIsComparedAgain() {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            assertThat(afterTheUpgrade(story.state()).comparedAt()).isPositive();
+            upsert(story, writer);
+            assertThat(afterTheUpgrade(story.state()).comparedAt()).isZero();
+        });
+    }
+
+    private static Following afterTheUpgrade(TableState state) {
+        return StateMachine.apply(state, new LevelRaised(5), 0, null).following();
     }
 
     @Test

@@ -1,17 +1,16 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.engine.command.LimitIndex;
-import io.tidemark.engine.Settings;
-import io.tidemark.engine.index.RunUpkeep;
-import io.tidemark.format.run.Layout;
-import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.simulation.world.Hold;
-import io.tidemark.timeline.state.Retention;
-import io.tidemark.timeline.state.Segment;
-import io.tidemark.engine.command.Clean;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.LimitIndex;
+import io.tidemark.engine.index.RunUpkeep;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -127,7 +126,9 @@ class KeptProgressTest {
 
     /** Also from the worker that has kept it. */
     private static void loseTheFirstPiece(Story story) {
-        story.cluster.oracle().sabotage(firstPiece(story).run().shards().getFirst().slice().location());
+        story.cluster
+                .oracle()
+                .sabotage(firstPiece(story).run().shards().getFirst().slice().location());
         List<Machine> workers = story.cluster.machines().stream()
                 .filter(machine -> machine.name().startsWith("worker"))
                 .toList();
@@ -140,6 +141,7 @@ class KeptProgressTest {
     }
 
     private static Stream<Segment> segments(Story story) {
-        return story.state().indexes().values().stream().flatMap(index -> index.backfill().segments().values().stream());
+        return story.state().indexes().values().stream()
+                .flatMap(index -> index.backfill().segments().values().stream());
     }
 }

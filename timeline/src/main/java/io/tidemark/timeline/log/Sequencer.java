@@ -1,6 +1,5 @@
 package io.tidemark.timeline.log;
 
-import java.util.stream.IntStream;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
@@ -23,7 +22,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -163,7 +162,7 @@ public final class Sequencer implements AutoCloseable {
         synchronized (this) {
             if (ended.isDone()) {
                 requests.forEach(request -> request.reply().completeExceptionally(deposed()));
- return;
+                return;
             }
             long due = scheduler.nanoTime() + patience.toNanos();
             if (queue.isEmpty() || due - dueNanos < 0) {
@@ -245,7 +244,8 @@ public final class Sequencer implements AutoCloseable {
                         .takeWhile(request -> request.encoded() == null)
                         .count();
                 List<Request> batch = new ArrayList<>();
-                while (!queue.isEmpty() && (batch.size() < Math.max(1, small) || queue.element().joinsPrevious())) {
+                while (!queue.isEmpty()
+                        && (batch.size() < Math.max(1, small) || queue.element().joinsPrevious())) {
                     batch.add(queue.remove());
                 }
                 return batch;
