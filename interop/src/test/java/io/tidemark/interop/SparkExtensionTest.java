@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -343,6 +344,165 @@ class SparkExtensionTest {
     }
 
     @Test
+    void aDeltaFieldWithUnknownMetadataIsReadBySpark() {
+        String table = delta("defaulted");
+        extended.sql("CREATE TABLE " + table + " USING delta TBLPROPERTIES ('delta.enableDeletionVectors'='true') "
+                + "AS SELECT id, 'LHR' depot, parse_json('1') extra FROM range(0, 100, 1, 2)");
+        extended.sql("CREATE TABLE staging (id long, service string DEFAULT 'standard') USING parquet");
+        extended.sql("INSERT INTO staging VALUES (500, 'express')");
+        extended.sql("MERGE WITH SCHEMA EVOLUTION INTO " + table
+                + " t USING staging s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *");
+        followDelta("defaulted", "service", "id");
+
+        assertThat(asScanned("SELECT id FROM " + table + " WHERE service = 'standard'"))
+                .hasSize(100);
+        assertThat(explain(extended, "SELECT depot FROM " + table + " WHERE id = 7"))
+                .contains("index id: 1 row");
+        extended.sql("UPDATE " + table + " SET depot = 'EDI' WHERE id = 7");
+        assertThat(asScanned("SELECT depot, service FROM " + table + " WHERE id = 7"))
+                .containsExactly(List.of("EDI", "standard"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"delta", "iceberg"})
+    void whatAStatementStoresIsReadBySparkAndTheIndexSaysWhere(String format) {
+        String name = "stored_" + format;
+        boolean isDelta = format.equals("delta");
+        String table = isDelta ? delta(name) : "lake.db." + name;
+        extended.sql("CREATE TABLE " + table + " USING " + format + " TBLPROPERTIES ("
+                + (isDelta ? "'delta.enableDeletionVectors'='true'" : ON_READ)
+                + ") AS SELECT id * 2 % 101 id, 0 depot, 'kept' note FROM range(0, 100, 1, 2)");
+        if (isDelta) {
+            followDelta(name, "id");
+        } else {
+            followIceberg(name, "id");
+        }
+        String query = "SELECT * FROM " + table + " WHERE id = 8";
+        assertThat(explain(extended, query)).contains("index id: 1 row");
+        extended.sql("CREATE TABLE copy_of_" + name + " (id long, depot int, note string) USING parquet");
+        assertThat(explain(extended, "INSERT INTO copy_of_" + name + " " + query))
+                .contains("index id: 1 of 2 files");
+        String update = "UPDATE " + table + " SET depot = 1 WHERE id = 8";
+        if (!isDelta) {
+            assertThat(explain(extended, update)).contains("index id: 1 row, read by Spark from 1 of 2 files");
+        }
+        extended.sql(update);
+        assertThat(asScanned(query)).containsExactly(List.of("8", "1", "kept"));
+    }
+
+    @Test
+    void aSettingOfTheReaderThatIsNotKnownToBeHarmlessMeansAScan() {
+        awaitHelp(extended, Kind.DELTA.table);
+        String query = "SELECT * FROM " + Kind.DELTA.table + " WHERE id = 5";
+        Map.of(
+                        "spark.sql.parquet.ofALaterRelease=true", "no index: Spark may read other values",
+                        "spark.sql.legacy.parquet.nanosAsLong=true", "no index: Spark may read other values",
+                        "spark.sql.legacy.parquet.nanosAsLong=false", "index id",
+                        "spark.sql.parquet.compression.codec=zstd", "index id")
+                .forEach((setting, line) -> under(
+                        setting,
+                        () -> assertThat(explain(extended, query)).as(setting).contains(line)));
+    }
+
+    @Test
+    void aMergeFindsItsMatchInAPartitionOfEmptyText() throws IOException {
+        String table = delta("emptied");
+        extended.sql("CREATE TABLE " + delta("unemptied")
+                + " USING delta PARTITIONED BY (depot) AS SELECT 5L id, 'sent' status, 'none' depot");
+        // Spark itself writes null for empty text.
+        Path log = Files.move(folder.resolve("lake/unemptied"), folder.resolve("lake/emptied"))
+                .resolve("_delta_log");
+        Path commit = log.resolve("0".repeat(20) + ".json");
+        Files.writeString(commit, Files.readString(commit).replace("\"depot\":\"none\"", "\"depot\":\"\""));
+        try (var checksums = Files.newDirectoryStream(log, "*.crc")) {
+            for (Path checksum : checksums) {
+                Files.delete(checksum);
+            }
+        }
+        followDelta("emptied", "id,depot");
+        extended.sql("MERGE INTO " + table + " t USING (SELECT 5L id, 'lost' status, '' depot) s "
+                + "ON t.id = s.id AND t.depot = s.depot WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+        assertThat(asScanned("SELECT status FROM " + table)).containsExactly(List.of("lost"));
+    }
+
+    @Test
+    void aFileThatIsALinkKeepsItsRows() throws IOException {
+        extended.sql("CREATE TABLE " + delta("linked") + " USING delta AS SELECT id FROM range(0, 20, 1, 2)");
+        try (var files = Files.newDirectoryStream(folder.resolve("lake/linked"), "part-00001*")) {
+            Path file = files.iterator().next();
+            Files.createSymbolicLink(file, Files.move(file, file.resolveSibling("content")));
+        }
+        followDelta("linked", "id");
+        assertThat(asScanned("SELECT id FROM " + delta("linked") + " WHERE id = 15"))
+                .hasSize(1);
+    }
+
+    /** The shell plans a query before it runs it, as {@code cache()} and {@code explain()} do. */
+    @Test
+    void aSmallSideIsReadUnderTheSessionsSettings() throws IOException {
+        extended.sql(
+                "CREATE TABLE lake.db.dated USING iceberg AS SELECT id, date'2024-01-01' + int(id) day FROM range(999)");
+        followIceberg("dated", "day", "id");
+        both("SET spark.sql.adaptive.enabled=false");
+        Path days = Files.writeString(folder.resolve("days.csv"), "2024-01-03 10:00\n2024-1-5\n2024-01-07\n");
+        under("spark.sql.legacy.timeParserPolicy=LEGACY", () -> {
+            extended.sql("CREATE TEMP VIEW days (day date) USING csv OPTIONS (path '" + days
+                    + "', dateFormat 'yyyy-MM-dd')");
+            String join = "SELECT id FROM lake.db.dated JOIN days USING (day)";
+            assertThat(asScanned(join)).hasSize(3);
+            assertThat(explain(extended, join)).contains("index day");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void partitionsThatSparkPrunesAsItRunsAreNeitherLostNorRead(boolean adaptive) {
+        both("SET spark.sql.adaptive.enabled=" + adaptive);
+        UnaryOperator<String> own = sql -> sql.replace("$", "_" + adaptive);
+        Stream.of(
+                        "CREATE TABLE lake.db.readings$ USING iceberg PARTITIONED BY (kind) AS SELECT id DIV 2 id, id % 2 kind, "
+                                + "IF(id % 2 = 0, string(id), 'red') value, uuid() scanner FROM range(40000)",
+                        "CREATE TABLE lake.db.sensors$ USING iceberg AS SELECT id, id % 2 kind FROM range(2000)",
+                        "CREATE TABLE kinds$ USING parquet AS SELECT id kind, IF(id = 0, 'number', 'text') form FROM range(0, 2, 1, 1)")
+                .map(own)
+                .forEach(extended::sql);
+        followIceberg(own.apply("readings$"), "id");
+        followIceberg(own.apply("sensors$"), "id");
+
+        String picked = own.apply(
+                "SELECT value FROM lake.db.readings$ JOIN kinds$ USING (kind) WHERE form = 'number' AND id = 7");
+        String changing = own.apply("SELECT count(scanner) FROM lake.db.sensors$ s "
+                + "JOIN (SELECT max(ticket() + kind) k FROM kinds$ WHERE form = 'number') ON s.id = k "
+                + "JOIN lake.db.readings$ r ON r.kind = s.kind");
+        assertSoftly(softly -> {
+            softly.assertThatCode(() -> asScanned(picked + " AND int(value) > 0"))
+                    .doesNotThrowAnyException();
+            softly.assertThat(explain(extended, picked + " AND try_cast(value AS int) > 0"))
+                    .contains("index id");
+            under("spark.sql.optimizer.dynamicPartitionPruning.reuseBroadcastOnly=false", () -> {
+                softly.assertThat(extended.sql(changing).rows()).containsExactly(List.of("20000"));
+                softly.assertThat(explain(extended, changing)).contains("index id");
+            });
+        });
+    }
+
+    @Test
+    void aFunctionThatIsNotKnownToIgnorePartitionsMeansAScan() {
+        awaitHelp(extended, Kind.COPIED.table);
+        for (String call : List.of(
+                "reflect('org.apache.spark.TaskContext', 'getPartitionId')",
+                "monotonically_increasing_id() _row_id_")) {
+            assertThat(explain(extended, "SELECT " + call + " FROM lake.db.copied WHERE id = 5"))
+                    .contains("no index: the result depends");
+        }
+        // As a Python function does, a sort reads ahead.
+        assertThat(explain(
+                        extended,
+                        "SELECT input_file_name() FROM (SELECT * FROM lake.db.copied WHERE depot = 5 SORT BY id)"))
+                .contains("no index: the result depends");
+    }
+
+    @Test
     void timeTravelAndBranchesReadTheirOwnSnapshots() {
         awaitHelp(extended, Kind.COPIED.table);
         both("ALTER TABLE lake.db.copied CREATE TAG earlier");
@@ -410,6 +570,50 @@ class SparkExtensionTest {
                             .rows())
                     .containsExactly(List.of("55"));
         }
+    }
+
+    private static String delta(String name) {
+        return "delta.`" + folder.resolve("lake").resolve(name) + "`";
+    }
+
+    private static void followDelta(String name, String... indexes) {
+        index(
+                cluster.client.followDelta(
+                        name, folder.resolve("lake").resolve(name).toUri().toString(), null),
+                indexes);
+        awaitHelp(extended, delta(name));
+    }
+
+    private static void followIceberg(String name, String... indexes) {
+        index(cluster.client.follow(name, "lake", "db." + name, null), indexes);
+        awaitHelp(extended, "lake.db." + name);
+    }
+
+    private static void index(Table table, String... indexes) {
+        for (String terms : indexes) {
+            table.createIndex(IndexDefinition.of(terms.replace(',', '_'), terms.split(",")))
+                    .awaitReady();
+        }
+    }
+
+    private static void under(String setting, Runnable check) {
+        extended.sql("SET " + setting);
+        try {
+            check.run();
+        } finally {
+            extended.sql("RESET " + setting.replaceAll("=.*", ""));
+        }
+    }
+
+    /** For a table that only the Spark with the extension has. */
+    private static List<List<String>> asScanned(String query) {
+        List<List<String>> rows = extended.sql(query).rows();
+        under(
+                "spark.tidemark.enabled=false",
+                () -> assertThat(sorted(rows))
+                        .as(query)
+                        .isEqualTo(sorted(extended.sql(query).rows())));
+        return rows;
     }
 
     private static Spark extended(Path own, Predicate<String> jars) throws IOException {

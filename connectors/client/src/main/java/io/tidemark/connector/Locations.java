@@ -1,5 +1,11 @@
 package io.tidemark.connector;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Engines spell one scheme in several ways. */
@@ -13,6 +19,22 @@ public final class Locations {
     /** Whether Tidemark's own catalog has made this file, to stand in for rows of the table's files. */
     public static boolean isCopy(String path) {
         return COPY.matcher(path).find();
+    }
+
+    /** The name by which a plan knows a local file that is a symbolic link. */
+    public static Optional<String> nameBehindLink(String path) {
+        Matcher local = LOCAL.matcher(path);
+        if (!local.find()) {
+            return Optional.empty();
+        }
+        Path file = Path.of(local.replaceFirst("/"));
+        try {
+            return Files.isSymbolicLink(file)
+                    ? Optional.of(String.valueOf(file.toRealPath().getFileName()))
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Takes a path that is not percent-encoded. */

@@ -3,6 +3,7 @@ package io.tidemark.spark;
 import io.tidemark.connector.Field;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
@@ -35,6 +36,11 @@ record Column(Field field, String type, DataType sparkType, List<Column> childre
         return new Column(field, children.isEmpty() ? nameOf(type) : NESTED, type, children);
     }
 
+    /** One whose values Tidemark lacks, or may read otherwise than Spark. */
+    static Column unsupported(Field field, DataType type) {
+        return new Column(field, UNSUPPORTED, type, List.of());
+    }
+
     private static String nameOf(DataType type) {
         if (type instanceof DecimalType decimal) {
             return "decimal(" + decimal.precision() + "," + decimal.scale() + ")";
@@ -44,6 +50,10 @@ record Column(Field field, String type, DataType sparkType, List<Column> childre
 
     boolean canBeServed() {
         return !type.equals(UNSUPPORTED) && children.stream().allMatch(Column::canBeServed);
+    }
+
+    Stream<Column> leaves() {
+        return children.isEmpty() ? Stream.of(this) : children.stream().flatMap(Column::leaves);
     }
 
     /** An index compares text by its bytes. */

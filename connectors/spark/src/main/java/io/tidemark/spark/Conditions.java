@@ -43,7 +43,13 @@ final class Conditions {
     private static final int MAX_ALTERNATIVES = 10_000;
 
     /** A filter with the subjects that it names. */
-    private record Said(Filter filter, List<Subject> subjects) {
+    record Said(Filter filter, List<Subject> subjects) {
+        boolean namesAllOf(Column column) {
+            return column.leaves()
+                    .allMatch(leaf -> subjects.stream()
+                            .anyMatch(subject -> subject.column().field().equals(leaf.field())));
+        }
+
         boolean onElements() {
             return subjects.stream().anyMatch(Subject::element);
         }
@@ -60,7 +66,7 @@ final class Conditions {
     }
 
     /** Empty if no fresh demand could help. */
-    Optional<Filter> of(List<Demand> demands) {
+    Optional<Said> of(List<Demand> demands) {
         List<Said> said = new ArrayList<>();
         List<Keyed> keyed = new ArrayList<>();
         boolean fresh = false;
@@ -86,7 +92,7 @@ final class Conditions {
         if (!keyed.isEmpty()) {
             said.add(0, keys(keyed));
         }
-        return Optional.of(all(said).filter());
+        return Optional.of(all(said));
     }
 
     private Said keys(List<Keyed> keyed) {

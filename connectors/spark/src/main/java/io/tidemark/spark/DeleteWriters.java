@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.plans.logical.RepartitionByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.plans.logical.WriteDelta;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import scala.Option;
 
@@ -26,11 +27,15 @@ final class DeleteWriters {
         }
         Set<String> files = new HashSet<>();
         for (LogicalPlan leaf : Scala.list(plan.collectLeaves())) {
-            if (!(leaf instanceof DataSourceV2ScanRelation relation && relation.scan() instanceof HeldRows held)) {
+            Scan scan = leaf instanceof DataSourceV2ScanRelation relation ? relation.scan() : null;
+            if (scan instanceof HeldRows held) {
+                held.parts().forEach(part -> files.addAll(part.files()));
+            } else if (scan instanceof PickedRows picked) {
+                files.addAll(picked.files());
+            } else {
                 // It may write much, and Spark should then split its tasks.
                 return plan;
             }
-            held.parts().forEach(part -> files.addAll(part.files()));
         }
         int tasks = Math.min(
                 files.size() / FILES_PER_TASK,

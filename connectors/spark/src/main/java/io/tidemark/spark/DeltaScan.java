@@ -6,7 +6,9 @@ import io.tidemark.connector.PlanRequest;
 import io.tidemark.connector.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,22 +27,33 @@ import org.apache.spark.sql.delta.files.TahoeFileIndex;
 import org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
-import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DateType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.sql.types.TimestampNTZType;
-import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /** A query's scan of a Delta table, or one that MERGE, UPDATE or DELETE makes of the files that its transaction has noted as read. */
-record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements SourceScan<AddFile> {
+final class DeltaScan implements SourceScan<AddFile> {
+    private final LogicalRelation leaf;
+    private final HadoopFsRelation relation;
+    private final DeltaReading reading;
+    private final Map<StructField, Boolean> plainPartitions = new HashMap<>();
+
+    DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) {
+        this.leaf = leaf;
+        this.relation = relation;
+        reading = new DeltaReading(relation);
+    }
+
+    @Override
+    public LogicalPlan leaf() {
+        return leaf;
+    }
+
     private TahoeFileIndex index() {
         return (TahoeFileIndex) relation.location();
     }
@@ -61,6 +74,7 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
             throw new NoIndex(
                     "with spark.sql.caseSensitive, Spark may not find a column that Tidemark finds in a file");
         }
+        reading.requireKnownSettings();
         return Source.delta(index().metadata().id(), index().path().toString());
     }
 
@@ -84,15 +98,30 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
                 .findAny();
     }
 
-    /** A partition's timestamp may have no zone, and Spark then reads it in the session's. */
+    @Override
+    public boolean inTransaction() {
+        return OptimisticTransaction.getActive().isDefined();
+    }
+
+    @Override
+    public boolean skipsBadFiles() {
+        return reading.skipsBadFiles();
+    }
+
     @Override
     public Optional<Column> column(Attribute attribute) {
-        if (attribute.dataType() instanceof TimestampType
-                && fieldOf(index().partitionSchema(), attribute).isPresent()) {
-            return Optional.empty();
-        }
         return fieldOf(index().metadata().schema(), attribute)
-                .map(field -> columnOf(List.of(), storedName(field), field.dataType(), attribute.dataType()));
+                .filter(field -> fieldOf(index().partitionSchema(), attribute).isEmpty()
+                        || plainPartitions.computeIfAbsent(field, this::hasPlainPartitions))
+                .map(field -> columnOf(List.of(), field, attribute.dataType()));
+    }
+
+    private boolean hasPlainPartitions(StructField field) {
+        String name = storedName(field);
+        return files().stream()
+                .map(file -> file.partitionValues().get(name))
+                .distinct()
+                .allMatch(text -> text.isDefined() && DeltaReading.agreesOnPartition(field.dataType(), text.get()));
     }
 
     private String storedName(StructField field) {
@@ -101,14 +130,22 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
                 : DeltaColumnMapping.getPhysicalName(field);
     }
 
-    /** @param seen is {@code whole} less the fields that the query does not read */
+    private Column columnOf(List<String> parents, StructField field, DataType seen) {
+        Column column = columnOf(parents, storedName(field), field.dataType(), seen);
+        return reading.agreesOn(field, storedName(field)) ? column : Column.unsupported(column.field(), seen);
+    }
+
+    /** @param seen is {@code whole} less the fields that the query does not read, or a struct of what it reads of a variant */
     private Column columnOf(List<String> parents, String name, DataType whole, DataType seen) {
         List<String> path = Stream.concat(parents.stream(), Stream.of(name)).toList();
+        Field field = Field.delta(path.toArray(String[]::new));
+        if ((seen instanceof StructType && !(whole instanceof StructType)) || !reading.agreesOn(seen)) {
+            return Column.unsupported(field, seen);
+        }
         List<Column> children = new ArrayList<>();
         if (seen instanceof StructType struct) {
             for (StructField read : struct.fields()) {
-                StructField field = ((StructType) whole).apply(read.name());
-                children.add(columnOf(path, storedName(field), field.dataType(), read.dataType()));
+                children.add(columnOf(path, ((StructType) whole).apply(read.name()), read.dataType()));
             }
         } else if (seen instanceof ArrayType list) {
             children.add(columnOf(path, "element", ((ArrayType) whole).elementType(), list.elementType()));
@@ -116,20 +153,7 @@ record DeltaScan(LogicalRelation leaf, HadoopFsRelation relation) implements Sou
             children.add(columnOf(path, "key", ((MapType) whole).keyType(), map.keyType()));
             children.add(columnOf(path, "value", ((MapType) whole).valueType(), map.valueType()));
         }
-        Field field = Field.delta(path.toArray(String[]::new));
-        boolean isTime = seen instanceof DateType || seen instanceof TimestampType || seen instanceof TimestampNTZType;
-        return isTime && shiftsTimes()
-                ? new Column(field, Column.UNSUPPORTED, seen, children)
-                : Column.of(field, seen, children);
-    }
-
-    /** Delta uses Spark's own reader of Parquet, which can be set to shift the times in other writers' files. */
-    private boolean shiftsTimes() {
-        SQLConf settings = relation.sparkSession().sessionState().conf();
-        ParquetOptions options = new ParquetOptions(relation.options(), settings);
-        return settings.isParquetINT96TimestampConversion()
-                || Stream.of(options.datetimeRebaseModeInRead(), options.int96RebaseModeInRead())
-                        .anyMatch(mode -> mode.toString().equalsIgnoreCase("LEGACY"));
+        return Column.of(field, seen, children);
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.DoNotCleanup$;
 import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecution;
 import scala.Option;
 
 /** Collects an optimized plan's rows in one job, which sends the driver a bounded number of bytes however many there are. */
@@ -32,6 +33,11 @@ final class FewRows {
                     .filter(rows -> rows.size() <= maxRows)
                     .map(List::copyOf);
         }
+        // A plan may be made outside any execution, as by cache(), and tasks then get none of the session's settings.
+        return SQLExecution.withSQLConfPropagated(SparkSession.active(), () -> collect(plan, maxRows));
+    }
+
+    private static Optional<List<InternalRow>> collect(LogicalPlan plan, int maxRows) {
         JavaRDD<InternalRow> all = executionOf(plan).toRdd().toJavaRDD();
         if (all.getNumPartitions() > MAX_PARTITIONS) {
             return Optional.empty();

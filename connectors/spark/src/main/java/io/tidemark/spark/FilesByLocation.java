@@ -24,6 +24,9 @@ final class FilesByLocation {
             if (Locations.isCopy(path)) {
                 throw new NoIndex("Tidemark's catalog has already planned copies of the rows");
             }
+            if (Locations.nameBehindLink(path).filter(names::contains).isPresent()) {
+                throw new NoIndex("a file with matches may be one that Spark knows by a link");
+            }
             if (!names.contains(name(path))) {
                 continue;
             }

@@ -108,7 +108,7 @@ record HeldRows(StructType readSchema, String description, List<Part> parts)
         return description;
     }
 
-    private record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
+    record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
 
     private record Named(String name, StructType schema, Set<TableCapability> capabilities) implements Table {}
 

@@ -6,10 +6,12 @@ import io.tidemark.connector.PlanRequest;
 import io.tidemark.connector.Source;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
@@ -62,8 +64,12 @@ final class IcebergScan implements SourceScan<FileScanTask> {
         return method(SCAN, "table").invoke();
     }
 
+    private Schema projection() {
+        return method(SCAN, "projection").invoke();
+    }
+
     private Types.NestedField fieldOf(Attribute attribute) {
-        return method(SCAN, "projection").<Schema>invoke().asStruct().field(attribute.name());
+        return projection().asStruct().field(attribute.name());
     }
 
     @Override
@@ -109,7 +115,7 @@ final class IcebergScan implements SourceScan<FileScanTask> {
         Field id = Field.iceberg(field.fieldId());
         Type type = field.type();
         if (field.initialDefault() != null) {
-            return new Column(id, Column.UNSUPPORTED, seen, List.of());
+            return Column.unsupported(id, seen);
         }
         return switch (type.typeId()) {
             case STRUCT ->
@@ -134,7 +140,7 @@ final class IcebergScan implements SourceScan<FileScanTask> {
             case UUID -> new Column(id, Column.UUID, seen, List.of());
             case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DATE, TIMESTAMP, STRING, FIXED, BINARY, DECIMAL ->
                 Column.of(id, seen, List.of());
-            default -> new Column(id, Column.UNSUPPORTED, seen, List.of());
+            default -> Column.unsupported(id, seen);
         };
     }
 
@@ -190,15 +196,35 @@ final class IcebergScan implements SourceScan<FileScanTask> {
         return started.stream().map(CompletableFuture::join).toList();
     }
 
-    /** Iceberg's scan gets its files back, since a write or another part of the plan may share it. */
     @Override
     public LogicalPlan of(List<FileScanTask> files) {
+        return relationOf(scanOf(files));
+    }
+
+    /** A change that merges on read asks for each row's file and position. */
+    @Override
+    public Optional<LogicalPlan> at(List<FileScanTask> files, Map<String, int[]> positions) {
+        List<String> names = List.of(leaf.scan().readSchema().fieldNames());
+        int file = names.indexOf(MetadataColumns.FILE_PATH.name());
+        int position = names.indexOf(MetadataColumns.ROW_POSITION.name());
+        return Stream.of(MetadataColumns.FILE_PATH, MetadataColumns.ROW_POSITION)
+                        .allMatch(column -> projection().findField(column.fieldId()) != null)
+                ? Optional.of(
+                        relationOf(new PickedRows(scanOf(files), new PickedRows.Addresses(file, position, positions))))
+                : Optional.empty();
+    }
+
+    private LogicalPlan relationOf(Scan scan) {
+        return new DataSourceV2ScanRelation(leaf.relation(), scan, leaf.output(), Option.empty(), Option.empty());
+    }
+
+    /** Iceberg's scan gets its files back, since a write or another part of the plan may share it. */
+    private FewerFiles scanOf(List<FileScanTask> files) {
         List<FileScanTask> all = files();
         DynMethods.BoundMethod reset = method(PLANNED_SCAN, "resetTasks", List.class);
         reset.invoke(files);
         try {
-            return new DataSourceV2ScanRelation(
-                    leaf.relation(), new FewerFiles(leaf.scan()), leaf.output(), Option.empty(), Option.empty());
+            return new FewerFiles(leaf.scan());
         } finally {
             reset.invoke(all);
         }

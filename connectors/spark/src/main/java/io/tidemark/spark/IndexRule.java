@@ -26,7 +26,7 @@ final class IndexRule extends Rule<LogicalPlan> {
         }
         LogicalPlan narrowed = plan;
         try {
-            narrowed = DeleteWriters.spread(Narrowing.everywhere(plan));
+            narrowed = DeleteWriters.spread(Narrowing.of(plan));
         } catch (RuntimeException | LinkageError e) {
             LOG.warn("Cannot use indexes for this query", e);
         }

@@ -1,6 +1,5 @@
 package io.tidemark.spark;
 
-import io.tidemark.connector.Filter;
 import io.tidemark.connector.Indexes;
 import io.tidemark.connector.Plan;
 import io.tidemark.connector.PlanClient;
@@ -9,6 +8,7 @@ import io.tidemark.connector.PlannedFile;
 import io.tidemark.connector.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -30,21 +30,23 @@ final class IndexedScan<F> {
     private static final Logger LOG = LoggerFactory.getLogger(IndexedScan.class);
 
     private final SourceScan<F> scan;
+    private final Statement statement;
     private final List<Attribute> output;
 
-    private IndexedScan(SourceScan<F> scan) {
+    private IndexedScan(SourceScan<F> scan, Statement statement) {
         this.scan = scan;
-        output = List.copyOf(Scala.list(scan.leaf().output()));
+        this.statement = statement;
+        output = statement.columnsOf(scan.leaf());
     }
 
-    static LogicalPlan of(LogicalPlan leaf, List<Demand> demands) {
+    static LogicalPlan of(LogicalPlan leaf, List<Demand> demands, Statement statement) {
         return SourceScan.of(leaf)
-                .map(scan -> new IndexedScan<>(scan).narrowOrExplain(demands))
+                .map(scan -> new IndexedScan<>(scan, statement).narrowOrExplain(demands))
                 .orElse(leaf);
     }
 
     static void leave(LogicalPlan node, String reason) {
-        SourceScan.of(node).ifPresent(scan -> new IndexedScan<>(scan).unchanged(reason));
+        SourceScan.of(node).ifPresent(scan -> unchanged(scan, reason));
     }
 
     private LogicalPlan narrowOrExplain(List<Demand> demands) {
@@ -63,6 +65,10 @@ final class IndexedScan<F> {
     }
 
     private LogicalPlan unchanged(String reason) {
+        return unchanged(scan, reason);
+    }
+
+    private static LogicalPlan unchanged(SourceScan<?> scan, String reason) {
         return Explanation.note(scan.leaf(), List.of(scan.name() + ": no index: " + reason));
     }
 
@@ -72,22 +78,27 @@ final class IndexedScan<F> {
         if (indexes.list().isEmpty()) {
             throw new NoIndex(String.valueOf(indexes.reason()));
         }
-        Optional<Filter> filter = new Conditions(scan, indexes).of(demands);
+        if (statement.needsPruning(scan.leaf())) {
+            throw new NoIndex(RuntimeFilters.NEEDED);
+        }
+        Optional<Conditions.Said> filter = new Conditions(scan, indexes).of(demands);
         if (filter.isEmpty()) {
             // An earlier attempt's reason says more.
             return Explanation.linesOf(scan.leaf()).isEmpty()
                     ? unchanged("no condition or join fits an index")
                     : scan.leaf();
         }
-        PlanRequest request = scan.request(filter.get());
+        PlanRequest request = scan.request(filter.get().filter());
         List<Attribute> stored = output.stream()
                 .filter(attribute -> scan.derived(attribute).isEmpty())
                 .toList();
         List<Column> columns = stored.stream()
                 .flatMap(attribute -> scan.column(attribute).stream())
                 .filter(Column::canBeServed)
+                // Spark itself reads what it may store again. The index only says where the keys are.
+                .filter(column -> !statement.stores() || filter.get().namesAllOf(column))
                 .toList();
-        Plan plan = columns.size() == stored.size()
+        Plan plan = columns.size() == stored.size() && !scan.skipsBadFiles()
                 ? client.rows(
                         request,
                         columns.stream()
@@ -104,22 +115,38 @@ final class IndexedScan<F> {
     }
 
     private LogicalPlan ofFiles(Plan.Files plan, List<Demand> demands) {
-        List<F> kept = List.copyOf(FilesByLocation.of(
-                        scan, plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()))
-                .values());
+        Map<String, F> found = FilesByLocation.of(
+                scan, plan.files().stream().map(PlannedFile::location).collect(Collectors.toSet()));
+        List<F> kept = List.copyOf(found.values());
         if (kept.isEmpty()) {
             return ofRows(plan.indexes(), List.of());
         }
+        String share = kept.size() + " of " + scan.files().size() + " files";
+        Map<String, int[]> positions = new HashMap<>();
+        for (PlannedFile planned : plan.files()) {
+            F file = found.get(planned.location());
+            if (file != null && planned.positions() != null) {
+                positions.put(scan.location(file), planned.positions());
+            }
+        }
+        Optional<LogicalPlan> picked = positions.size() == kept.size() ? scan.at(kept, positions) : Optional.empty();
+        if (picked.isPresent()) {
+            int count = positions.values().stream()
+                    .mapToInt(ofFile -> ofFile.length)
+                    .sum();
+            return noted(picked.get(), plan.indexes(), rows(count) + ", read by Spark from " + share);
+        }
         if (kept.size() == scan.files().size()) {
-            throw new NoIndex("the matching rows cannot be sent, and every file has some");
+            throw new NoIndex("Spark must read the matching rows itself, and every file has some");
         }
         if (demands.stream().anyMatch(demand -> demand.subject() instanceof DynamicPruningSubquery)) {
-            throw new NoIndex("the matching rows cannot be sent, and Spark will prune partitions");
+            throw new NoIndex("Spark must read the matching rows itself, and will prune partitions");
         }
-        return noted(
-                scan.of(kept),
-                plan.indexes(),
-                kept.size() + " of " + scan.files().size() + " files");
+        return noted(scan.of(kept), plan.indexes(), share);
+    }
+
+    private static String rows(int count) {
+        return count + (count == 1 ? " row" : " rows");
     }
 
     private LogicalPlan ofRows(List<String> indexes, List<ReplyRows.Row> rows) {
@@ -133,10 +160,7 @@ final class IndexedScan<F> {
                 file -> complete(file.getValue(), Objects.requireNonNull(byFile.get(file.getKey())), derived));
         int count = files.stream().mapToInt(file -> file.rows().size()).sum();
         String description = "TidemarkScan(indexes=" + indexes + ", rows=" + count + ")";
-        return noted(
-                HeldRows.relation(scan.name(), description, output, files),
-                indexes,
-                count + (count == 1 ? " row" : " rows"));
+        return noted(HeldRows.relation(scan.name(), description, output, files), indexes, rows(count));
     }
 
     private HeldRows.OfFile complete(F file, List<ReplyRows.Row> found, List<Optional<SourceScan.Derived<F>>> derived) {

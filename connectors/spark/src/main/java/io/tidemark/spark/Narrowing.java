@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -12,19 +11,9 @@ import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Explode;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
-import org.apache.spark.sql.catalyst.expressions.ExpressionWithRandomSeed;
-import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
-import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
-import org.apache.spark.sql.catalyst.expressions.MonotonicallyIncreasingID;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
-import org.apache.spark.sql.catalyst.expressions.Rand;
-import org.apache.spark.sql.catalyst.expressions.RandStr;
-import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
-import org.apache.spark.sql.catalyst.expressions.SparkPartitionID;
-import org.apache.spark.sql.catalyst.expressions.SubqueryExpression;
-import org.apache.spark.sql.catalyst.expressions.Uuid;
 import org.apache.spark.sql.catalyst.plans.ExistenceJoin;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.JoinType;
@@ -47,45 +36,46 @@ import scala.collection.immutable.Seq;
 /** Carries what each filter and join demands down to the scans, through the nodes where dropping other rows changes nothing. */
 @SuppressWarnings("ReferenceEquality") // A plan that no index helps comes back as the same object.
 final class Narrowing {
-    /** Spark's and Delta's MERGE number the target's rows, only to notice one that is matched twice. */
-    private static final Set<String> MERGE_ROW_NUMBERS = Set.of("__row_id", "_row_id_");
+    private final Statement statement;
 
-    private Narrowing() {}
+    private Narrowing(Statement statement) {
+        this.statement = statement;
+    }
 
-    static LogicalPlan everywhere(LogicalPlan plan) {
+    static LogicalPlan of(LogicalPlan plan) {
+        LogicalPlan narrowed = new Narrowing(new Statement(plan)).everywhere(plan);
+        return narrowed == plan ? plan : RuntimeFilters.renewed(narrowed);
+    }
+
+    private LogicalPlan everywhere(LogicalPlan plan) {
         if (seesHowItIsRead(plan) || dependsOnPartitions(plan)) {
             Scala.nodes(plan).forEach(node -> IndexedScan.leave(node, "the result depends on how the rows are read"));
             return plan;
         }
-        LogicalPlan node = Scala.mapChildren(plan, Narrowing::everywhere);
-        if (node.subqueries().nonEmpty()) {
-            node = Scala.rewrite(
-                    node,
-                    part -> part instanceof SubqueryExpression inner
-                            ? inner.withNewPlan(everywhere(inner.plan()))
-                            : part);
-        }
+        LogicalPlan node = RuntimeFilters.mapSubqueries(Scala.mapChildren(plan, this::everywhere), this::everywhere);
         if (node instanceof Filter filter) {
             return byFilter(filter);
         }
         if (node instanceof Join join) {
             return byJoin(join);
         }
-        return node.children().isEmpty() ? IndexedScan.of(node, List.of()) : node;
+        return node.children().isEmpty() ? IndexedScan.of(node, List.of(), statement) : node;
     }
 
-    /** Above a join, the input file is that of whichever side is streamed. */
+    /** The input file is that of the last row read, and a join, a sort or a Python function reads ahead. */
     private static boolean seesHowItIsRead(LogicalPlan node) {
         return !node.deterministic()
-                && Scala.parts(node)
-                        .anyMatch(part -> part instanceof InputFileBlockStart
-                                || part instanceof InputFileBlockLength
-                                || (part instanceof InputFileName
-                                        && Scala.nodes(node).anyMatch(Join.class::isInstance)));
+                && Scala.parts(node).anyMatch(InputFileName.class::isInstance)
+                && !passesEachRowOn(node);
     }
 
-    /** Seeds and counters repeat their numbers only for the same partitions. A CTE does not lie below its readers. */
-    private static boolean dependsOnPartitions(LogicalPlan node) {
+    private static boolean passesEachRowOn(LogicalPlan node) {
+        return Scala.list(node.children()).stream()
+                .allMatch(child -> SmallSide.streams(child) && passesEachRowOn(child));
+    }
+
+    /** A CTE does not lie below its readers. */
+    private boolean dependsOnPartitions(LogicalPlan node) {
         if (node instanceof WithCTE) {
             return Scala.nodes(node)
                     .anyMatch(inner -> !(inner instanceof WithCTE)
@@ -95,27 +85,11 @@ final class Narrowing {
         return node instanceof Sample
                 || (!node.deterministic()
                         && Scala.list(node.expressions()).stream()
-                                .filter(expression -> !(expression instanceof Alias alias && isHarmless(alias)))
-                                .flatMap(Scala::parts)
-                                .anyMatch(part -> part instanceof MonotonicallyIncreasingID
-                                        || part instanceof SparkPartitionID
-                                        || hasUsersSeed(part)));
+                                .anyMatch(expression ->
+                                        !isHarmless(expression) && !KnownExpressions.ignoresPartitions(expression)));
     }
 
-    private static boolean hasUsersSeed(Expression call) {
-        if (call instanceof Rand || call instanceof Randn || call instanceof RandStr) {
-            return (call instanceof Rand even && !even.hideSeed())
-                    || (call instanceof Randn normal && !normal.hideSeed())
-                    || (call instanceof RandStr text && !text.hideSeed());
-        }
-        // A MERGE often calls uuid(), which does not say who chose its seed. Spark's are random longs, so hardly ever
-        // this short.
-        return call instanceof Uuid uuid
-                ? Math.abs((Long) uuid.randomSeed().get()) < 1L << 48
-                : call instanceof ExpressionWithRandomSeed;
-    }
-
-    private static LogicalPlan byFilter(Filter filter) {
+    private LogicalPlan byFilter(Filter filter) {
         LogicalPlan narrowed = below(filter, demandsOf(filter, true).toList());
         if (narrowed != filter) {
             return narrowed;
@@ -133,11 +107,11 @@ final class Narrowing {
         return narrowed;
     }
 
-    private static LogicalPlan bySubquery(Filter filter, Expression subject, Expression value) {
+    private LogicalPlan bySubquery(Filter filter, Expression subject, Expression value) {
         if (!(value instanceof ScalarSubquery subquery) || subquery.isCorrelated()) {
             return filter;
         }
-        SmallSide side = new SmallSide(subquery.plan());
+        SmallSide side = sideOf(subquery.plan());
         Demand.Keys keys = new Demand.Keys(side, subquery.plan().output().head(), false);
         LogicalPlan narrowed = push(filter, List.of(new Demand(subject, keys, true)));
         if (narrowed == filter) {
@@ -162,12 +136,12 @@ final class Narrowing {
                 .map(conjunct -> new Demand(conjunct, null, fresh));
     }
 
-    private static LogicalPlan below(Filter filter, List<Demand> demands) {
+    private LogicalPlan below(Filter filter, List<Demand> demands) {
         LogicalPlan child = push(filter.child(), demands);
         return child == filter.child() ? filter : RuntimeFilters.without(filter.condition(), child);
     }
 
-    private static LogicalPlan byJoin(Join join) {
+    private LogicalPlan byJoin(Join join) {
         if (join.condition().isEmpty() || !join.condition().get().deterministic()) {
             return join;
         }
@@ -176,10 +150,10 @@ final class Narrowing {
         return narrowed != join ? narrowed : byOtherSide(join, 1 - larger);
     }
 
-    private static LogicalPlan byOtherSide(Join join, int side) {
+    private LogicalPlan byOtherSide(Join join, int side) {
         LogicalPlan large = join.children().apply(side);
         SmallSide small = dropsUnmatched(join.joinType(), side)
-                ? new SmallSide(join.children().apply(1 - side))
+                ? sideOf(join.children().apply(1 - side))
                 : SmallSide.useless(join.children().apply(1 - side), "the join also needs the rows that do not match");
         LogicalPlan narrowed = push(
                 large,
@@ -191,6 +165,10 @@ final class Narrowing {
         }
         return Scala.withChildren(
                 join, side == 0 ? List.of(narrowed, small.pinned()) : List.of(small.pinned(), narrowed));
+    }
+
+    private SmallSide sideOf(LogicalPlan plan) {
+        return statement.needsPruning(plan) ? SmallSide.useless(plan, RuntimeFilters.NEEDED) : new SmallSide(plan);
     }
 
     private static boolean dropsUnmatched(JoinType type, int side) {
@@ -207,7 +185,7 @@ final class Narrowing {
         return side == 0 ? dropsUnmatched(type, 1) : type instanceof InnerLike || type instanceof RightOuter$;
     }
 
-    private static LogicalPlan push(LogicalPlan plan, List<Demand> all) {
+    private LogicalPlan push(LogicalPlan plan, List<Demand> all) {
         List<Demand> demands =
                 all.stream().filter(demand -> demand.isAbout(plan)).toList();
         if (demands.stream().noneMatch(Demand::fresh) || !takesRowsOneByOne(plan)) {
@@ -242,23 +220,22 @@ final class Narrowing {
             // A side that has become small can now narrow the other.
             return narrowed == join ? join : byJoin((Join) narrowed);
         }
-        return plan.children().isEmpty() ? IndexedScan.of(plan, demands) : plan;
+        return plan.children().isEmpty() ? IndexedScan.of(plan, demands, statement) : plan;
     }
 
     /** A seeded random number, or a counter, depends on the rows before. */
-    private static boolean takesRowsOneByOne(LogicalPlan node) {
+    private boolean takesRowsOneByOne(LogicalPlan node) {
         return !seesHowItIsRead(node)
                 && Scala.list(node.expressions()).stream()
-                        .allMatch(expression ->
-                                expression.deterministic() || (expression instanceof Alias alias && isHarmless(alias)));
+                        .allMatch(expression -> expression.deterministic() || isHarmless(expression));
     }
 
-    private static boolean isHarmless(Alias alias) {
-        return alias.child() instanceof InputFileName
-                || (alias.child() instanceof MonotonicallyIncreasingID && MERGE_ROW_NUMBERS.contains(alias.name()));
+    private boolean isHarmless(Expression expression) {
+        return (expression instanceof Alias alias && alias.child() instanceof InputFileName)
+                || (statement.stores() && KnownExpressions.numbersRowsForMerge(expression));
     }
 
-    private static LogicalPlan pushAs(LogicalPlan node, List<Demand> demands, Map<ExprId, Expression> meanings) {
+    private LogicalPlan pushAs(LogicalPlan node, List<Demand> demands, Map<ExprId, Expression> meanings) {
         return Scala.mapChildren(node, child -> push(child, substitute(demands, meanings)));
     }
 

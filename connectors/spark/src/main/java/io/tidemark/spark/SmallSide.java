@@ -135,8 +135,8 @@ final class SmallSide {
                 || Scala.parts(node).anyMatch(DynamicPruningExpression.class::isInstance);
     }
 
-    /** An evaluation of such nodes can be given up after its first rows. */
-    private static boolean streams(LogicalPlan node) {
+    /** Such nodes pass each row on at once, so their evaluation can be given up after its first rows. */
+    static boolean streams(LogicalPlan node) {
         return node.children().isEmpty()
                 || node instanceof Project
                 || node instanceof Filter

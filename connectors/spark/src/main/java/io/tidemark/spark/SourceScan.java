@@ -6,6 +6,7 @@ import io.tidemark.connector.Source;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -76,6 +77,21 @@ interface SourceScan<F> {
 
     /** The same scan of only these of its files. */
     LogicalPlan of(List<F> files);
+
+    /** Likewise, of only the rows at these positions of each {@link #location}, if the scan can tell them. */
+    default Optional<LogicalPlan> at(List<F> files, Map<String, int[]> positions) {
+        return Optional.empty();
+    }
+
+    /** Whether the source is making a change in this thread. */
+    default boolean inTransaction() {
+        return false;
+    }
+
+    /** Whether the scan passes over a file that it cannot read. */
+    default boolean skipsBadFiles() {
+        return false;
+    }
 
     /** For work on each file, where deriving a column may read it. */
     default <T, R> List<R> inParallel(List<T> items, Function<T, R> work) {
