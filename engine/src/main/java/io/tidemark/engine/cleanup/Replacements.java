@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
@@ -41,12 +42,10 @@ public record Replacements(Storage node, TableState state) {
 
     /** Among the outputs whose inputs this horizon would expire. */
     public Optional<DataFile> firstFlawed(long wanted, Predicate<DataFile> needed) {
-        // An output that has left the table again was read by a later compaction, or has been given up.
         List<DataFile> outputs = state.history().headMap(wanted, true).values().stream()
                 .filter(event -> event.kind() == Event.Kind.COMPACT && event.instant() > state.horizon())
                 .flatMap(event -> state.files().addedAt(event.instant()).stream())
-                .filter(file -> !file.removed())
-                .filter(needed)
+                .filter(output -> lineOf(output).stream().anyMatch(file -> !file.removed() && needed.test(file)))
                 .toList();
         for (List<DataFile> group : Groups.ofSize(outputs, PARALLEL_READS)) {
             Optional<DataFile> kept = node.scheduler().map(group, PARALLEL_READS, this::ifFlawed).stream()
@@ -59,10 +58,28 @@ public record Replacements(Storage node, TableState state) {
         return Optional.empty();
     }
 
-    private Optional<DataFile> ifFlawed(DataFile output) {
+    /** An output, and those of the later compactions that took its rows. */
+    private List<DataFile> lineOf(DataFile output) {
+        return Stream.iterate(Optional.of(output), Optional::isPresent, file -> file.flatMap(this::successorOf))
+                .map(Optional::orElseThrow)
+                .toList();
+    }
+
+    private Optional<DataFile> successorOf(DataFile file) {
+        return state.history().get(file.removedAt()) instanceof Event event && event.kind() == Event.Kind.COMPACT
+                ? state.files().addedAt(event.instant()).stream().findFirst()
+                : Optional.empty();
+    }
+
+    private Optional<String> flawOf(DataFile output) {
         ParquetSource source = output.source();
-        return WholeObjects.flaw(node.store(), source.location(), source.size())
-                .or(() -> damageOf(source))
+        return WholeObjects.flaw(node.store(), source.location(), source.size()).or(() -> damageOf(source));
+    }
+
+    /** Unless a later output has its rows. */
+    private Optional<DataFile> ifFlawed(DataFile output) {
+        return flawOf(output)
+                .filter(_ -> lineOf(output).stream().skip(1).allMatch(later -> flawOf(later).isPresent()))
                 .map(flaw -> {
                     long before = output.addedAt() - 1;
                     LOG.warn(

@@ -48,7 +48,7 @@ public final class StagedTables {
     private static final Pattern CLIENT_FILE = Pattern.compile("incoming/([0-9a-f]{32})/.*", Pattern.DOTALL);
     /** Every Iceberg writer puts a UUID into its files' names. The store's root may have other programs' files too. */
     private static final Pattern AS_ICEBERG_NAMES = Pattern.compile(
-            "incoming/[0-9a-f]{32}/(data|metadata|copies)/.*[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*"
+            "incoming/[0-9a-f]{32}/(client/)?(data|metadata|copies)/.*[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}[^/]*"
                     + "\\.(parquet|avro|orc|puffin|json)(\\.crc)?",
             Pattern.DOTALL);
 

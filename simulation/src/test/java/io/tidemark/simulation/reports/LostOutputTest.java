@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +69,29 @@ class LostOutputTest {
             story.client.read(null, ReadOptions.LATEST, Duration.ZERO);
             int inFirstPage = 12;
             story.cluster.oracle().corrupt(output.location(), inFooter ? (int) output.size() - 20 : inFirstPage);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void cleanupGoesBackThroughLostOutputsToTheLastSoundRows(boolean firstLost, boolean secondLost) {
+        Story.tell(Story.TAGGED, story -> {
+            story.write(row(1, "a"));
+            List<DataFile> outputs = Stream.of(2, 3)
+                    .map(id -> {
+                        story.write(row(id, "b"));
+                        story.compact();
+                        return story.state().filesAt(story.state().instant()).findFirst().orElseThrow();
+                    })
+                    .toList();
+            assertThat(outputs).extracting(DataFile::rows).containsExactly(2, 3);
+            outputs.subList(firstLost ? 0 : 1, secondLost ? 2 : 1)
+                    .forEach(output -> story.cluster.oracle().sabotage(output.source().location()));
+
+            story.cleanAll();
+
+            ReadOptions oldest = ReadOptions.LATEST.withAt(story.state().horizon());
+            assertThat(story.client.read(null, oldest, Duration.ZERO).rows()).hasSize(firstLost && secondLost ? 2 : 3);
         });
     }
 
