@@ -43,10 +43,14 @@ public final class InputOptions {
 
     public InputFile file(Terminal terminal, String name) {
         MediaType type = (format == null ? FileFormat.ofName(name) : format).type();
-        return new InputFile(terminal, name, type, new CsvOptions(charset, emptyRows, quotedEmpty, apostrophes()));
+        return new InputFile(terminal, name, type, csv());
     }
 
-    public CsvOptions.Apostrophes apostrophes() {
-        return CsvOptions.Apostrophes.of(rawText, guardedText);
+    public @Nullable FileFormat format() {
+        return format;
+    }
+
+    public CsvOptions csv() {
+        return new CsvOptions(charset, emptyRows, quotedEmpty, CsvOptions.Apostrophes.of(rawText, guardedText));
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.cli.read;
 
+import io.tidemark.format.text.CsvOptions;
+import java.nio.charset.StandardCharsets;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.client.Count;
@@ -68,7 +70,7 @@ public final class LookupCommand extends ReadingCommand {
                 values,
                 terminal(),
                 () -> index.status().columns(),
-                Apostrophes.of(rawText() && !guardedText, guardedText));
+                null, new CsvOptions(StandardCharsets.UTF_8, CsvOptions.EmptyRows.AUTO, CsvOptions.QuotedEmpty.AUTO, Apostrophes.of(rawText() && !guardedText, guardedText)));
         Read read = lookupRead();
         if (count) {
             print(index.count(match, read));

@@ -1,5 +1,7 @@
 package io.tidemark.cli.read;
 
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Match;
@@ -42,10 +44,10 @@ public final class MatchOptions {
     }
 
     public Match match(
-            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, Apostrophes apostrophes) {
+            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, @Nullable FileFormat format, CsvOptions options) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(values, terminal, columnNames, apostrophes)));
+            given.add(Match.in(allValues(values, terminal, columnNames, format, options)));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, columnNames)));
@@ -64,11 +66,11 @@ public final class MatchOptions {
     }
 
     private List<Object> allValues(
-            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, Apostrophes apostrophes) {
+            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, @Nullable FileFormat format, CsvOptions options) {
         Function<String, Object> parse = text -> value(text, columnNames);
         List<Object> inFile = valuesFile == null
                 ? List.of()
-                : new ValuesFile(terminal.folder().resolve(valuesFile), apostrophes).values(columnNames, parse);
+                : new ValuesFile(terminal.folder().resolve(valuesFile), format, options).values(columnNames, parse);
         return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
     }
 

@@ -1,5 +1,8 @@
 package io.tidemark.cli.read;
 
+import java.util.regex.Matcher;
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.cli.common.FileFormat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
@@ -21,20 +24,31 @@ import org.jspecify.annotations.Nullable;
 /** The values to look up: one a line, or CSV or JSON under the names of the index's columns. */
 final class ValuesFile {
     private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
+    private static final Pattern FUNCTION = Pattern.compile("\\w+\\((.+)\\)");
     private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
     private final Path path;
+    private final boolean isJson;
+    private final boolean namedCsv;
+    private final boolean emptyIsNull;
     private final Apostrophes apostrophes;
     private final String text;
 
-    ValuesFile(Path path, Apostrophes apostrophes) {
+    /** @param format null to go by its name */
+    ValuesFile(Path path, @Nullable FileFormat format, CsvOptions options) {
+        if (format == FileFormat.PARQUET || format == FileFormat.ARROW) {
+            throw ErrorCode.INVALID.error("Cannot read values from " + path + ": give them as text, CSV or JSON");
+        }
         this.path = path;
-        this.apostrophes = apostrophes;
+        this.isJson = format == null ? NAME_OF_JSON.matcher(path.toString()).matches() : format != FileFormat.CSV;
+        this.namedCsv = format == null ? NAME_OF_CSV.matcher(path.toString()).matches() : format == FileFormat.CSV;
+        this.emptyIsNull = options.quotedEmpty() == CsvOptions.QuotedEmpty.NULL;
+        this.apostrophes = options.apostrophes();
         try {
-            this.text = Files.readString(path).replaceFirst("^\uFEFF", "");
+            this.text = Files.readString(path, options.charset()).replaceFirst("^\uFEFF", "");
         } catch (IOException e) {
-            throw ErrorCode.INVALID.error("Cannot read UTF-8 text from " + path + ": " + e, e);
+            throw ErrorCode.INVALID.error("Cannot read " + options.charset() + " text from " + path + ": " + e, e);
         }
     }
 
@@ -48,7 +62,7 @@ final class ValuesFile {
     }
 
     private List<Object> read(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
-        if (NAME_OF_JSON.matcher(path.toString()).matches()) {
+        if (isJson) {
             return new ValuesInJson(columnNames.get()).read(text);
         }
         if (text.stripLeading().startsWith("{") && new ValuesInJson(columnNames.get()).areIn(text)) {
@@ -56,15 +70,19 @@ final class ValuesFile {
                     + " name in .jsonl. Otherwise give such values as arguments.");
         }
         List<String> lines = text.lines().filter(line -> !line.isEmpty()).toList();
-        boolean namedCsv = NAME_OF_CSV.matcher(path.toString()).matches();
         // Tidemark's own CSV, under any name, ends its header so.
         if (!lines.isEmpty() && (namedCsv || text.startsWith(lines.getFirst() + "\r\n"))) {
             List<String> columns = columnNames.get();
             List<String> header = namesIn(lines.getFirst());
             List<Integer> fields = columns.stream()
-                    .map(column -> header.indexOf(column.strip().toLowerCase(Locale.ROOT)))
+                    .map(column -> fieldOf(column, header))
                     .takeWhile(field -> field >= 0)
                     .toList();
+            if (!fields.isEmpty()
+                    && columns.stream().skip(fields.size()).anyMatch(column -> fieldOf(column, header) >= 0)) {
+                throw ErrorCode.INVALID.error(
+                        "Its first line names later columns of the index, but not '" + columns.get(fields.size()) + "'");
+            }
             if (!fields.isEmpty()) {
                 return columns.size() > 1
                                 && header.size() == 1
@@ -90,6 +108,13 @@ final class ValuesFile {
         // A list is no CSV, so nothing has put a guard there unless the user says so.
         boolean literal = !namedCsv && apostrophes == Apostrophes.AUTO;
         return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
+    }
+
+    /** A term such as {@code upper(postcode)} may go by its column's name. */
+    private static int fieldOf(String term, List<String> header) {
+        String name = term.strip().toLowerCase(Locale.ROOT);
+        Matcher call = FUNCTION.matcher(name);
+        return !header.contains(name) && call.matches() ? fieldOf(call.group(1), header) : header.indexOf(name);
     }
 
     private List<Object> plain(List<String> lines, Function<String, Object> ofLine) {
@@ -121,7 +146,7 @@ final class ValuesFile {
                                 + ". Put quotes around a value that holds the separator.");
             }
             List<@Nullable String> tuple = new ArrayList<>();
-            fields.forEach(field -> tuple.add(cells.get(field) instanceof String cell ? apostrophes.read(cell) : null));
+            fields.forEach(field -> tuple.add(cells.get(field) instanceof String cell && !(emptyIsNull && cell.isEmpty()) ? apostrophes.read(cell) : null));
             Object value = tuple.size() == 1 ? tuple.getFirst() : tuple;
             if (value != null) {
                 values.add(value);

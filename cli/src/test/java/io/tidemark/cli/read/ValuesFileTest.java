@@ -1,5 +1,8 @@
 package io.tidemark.cli.read;
 
+import io.tidemark.format.text.CsvOptions;
+import io.tidemark.cli.common.FileFormat;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,8 +56,30 @@ class ValuesFileTest {
         assertThat(read("ids.txt", "{0a-1b}\n{'x': 1}", "id")).containsExactly("{0a-1b}", "{\"x\": 1}");
     }
 
+    @Test
+    void theOptionsOfInputApply() throws IOException {
+        Path csv = Files.writeString(dir.resolve("a.txt"), "town\n\"\"\nKöln\n", StandardCharsets.UTF_16);
+        CsvOptions options = CsvOptions.ofHeader("text/csv; charset=utf-16; quoted-empty=null");
+        assertThat(new ValuesFile(csv, FileFormat.CSV, options).values(() -> List.of("town"), line -> line))
+                .containsExactly("Köln");
+
+        Path json = Files.writeString(dir.resolve("b.txt"), "\"York\"\n");
+        assertThat(new ValuesFile(json, FileFormat.JSONL, CsvOptions.DEFAULT).values(() -> List.of("town"), line -> line))
+                .containsExactly("York");
+        assertThatThrownBy(() -> new ValuesFile(json, FileFormat.PARQUET, CsvOptions.DEFAULT))
+                .hasMessageContaining("text, CSV or JSON");
+    }
+
+    @Test
+    void noColumnOfTheIndexIsDroppedFromCsv() throws IOException {
+        assertThat(read("a.csv", "depot,postcode\n1,e1\n", "depot", "upper(trim(postcode))"))
+                .containsExactly(List.of("1", "e1"));
+        assertThatThrownBy(() -> read("a.csv", "depot,postcode\n1,e1\n", "depot", "day", "postcode"))
+                .hasMessageContaining("not 'day'");
+    }
+
     private List<Object> read(String name, String text, String... columns) throws IOException {
         Path file = Files.writeString(dir.resolve(name), text.replace('\'', '"'));
-        return new ValuesFile(file, Apostrophes.AUTO).values(() -> List.of(columns), line -> line);
+        return new ValuesFile(file, null, CsvOptions.DEFAULT).values(() -> List.of(columns), line -> line);
     }
 }

@@ -1,0 +1,10 @@
+# A lookup dropped a column of its file of values
+
+**Found by** an outside test of the clients. With an index on `depot,upper(postcode)` and a CSV headed `depot,postcode`, `lookup --values-from` gave all rows of the depot.
+
+**Cause.** A file may name only an index's first columns, and `ValuesFile` stopped at the first term whose text was not in the header.
+
+**Fix.** A term also goes by its column's name. A header that skips one of the index's columns and names a later one is refused. That costs nothing.
+A misspelt last column still looks like one that the index does not have, and is passed over.
+
+**Test.** `ValuesFileTest.noColumnOfTheIndexIsDroppedFromCsv`.
