@@ -327,7 +327,9 @@ class IncrementalReadTest {
     }
 
     private static List<Path> copiesOf(Table table) throws IOException {
-        Path plans = Path.of(table.location().replaceFirst("^file://", "").replace("/incoming/", "/tables/"), "plans");
+        Path plans = Path.of(
+                table.location().replaceFirst("^file://", "").replaceFirst("/incoming/(\\w+).*", "/tables/$1"),
+                "plans");
         try (var objects = Files.isDirectory(plans) ? Files.list(plans) : Stream.<Path>empty()) {
             return objects.filter(path -> path.getFileName().toString().startsWith("copy-"))
                     .toList();

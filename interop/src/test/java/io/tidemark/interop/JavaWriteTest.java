@@ -244,8 +244,10 @@ class JavaWriteTest extends WithJavaCatalog {
         Table table = create("confirmed", Map.of());
         String request = appendRequest(table, file(table, 1, "a"));
         String id = table.uuid().toString().replace("-", "");
-        Path store =
-                Path.of(table.location().replace("file://", "")).getParent().getParent();
+        Path store = Path.of(table.location().replace("file://", ""))
+                .getParent()
+                .getParent()
+                .getParent();
         Path manifests = store.resolve(new TablePaths(id).iceberg());
         if (Files.exists(manifests)) {
             Files.move(manifests, folder.resolve("moved"));
@@ -307,10 +309,10 @@ class JavaWriteTest extends WithJavaCatalog {
         var own = cluster.client.table("cleaned");
         own.compact();
         assertThat(filesIn(table, "data")).hasSize(3);
-        assertThat(filesIn(table, "copies")).hasSize(2);
+        assertThat(filesIn(table, "../copies")).hasSize(2);
         own.clean(Duration.ZERO);
         assertThat(filesIn(table, "data")).hasSize(1);
-        assertThat(filesIn(table, "copies")).isEmpty();
+        assertThat(filesIn(table, "../copies")).isEmpty();
         assertThat(cluster.scan("cleaned")).hasSize(2);
         catalog.dropTable(name("cleaned"), true);
         await().until(() -> filesIn(table, "data").isEmpty());
@@ -399,9 +401,9 @@ class JavaWriteTest extends WithJavaCatalog {
         Table table = create("guarded", Map.of());
         Table other = create("other", Map.of());
         DataFile theirs = file(other, 1, "theirs");
-        String roundabout =
-                table.location() + "/data/../../" + Path.of(other.location()).getFileName() + "/data/"
-                        + Path.of(theirs.location()).getFileName();
+        String roundabout = table.location() + "/data/../../../"
+                + Path.of(other.location()).getParent().getFileName() + "/client/data/"
+                + Path.of(theirs.location()).getFileName();
         for (DataFile file : List.of(
                 theirs,
                 DataFiles.builder(table.spec())

@@ -320,6 +320,16 @@ class TrinoTest {
         assertThat(trino.sql("SELECT * FROM own.default.copied").rows()).containsExactly(List.of("1", "N1"));
     }
 
+    @Test
+    void removingOrphansSparesACommittedFileThatHasAStandIn() {
+        trino.sql("CREATE TABLE own.default.charges AS SELECT i id, round((i - 5000) * 1.37e0 - 0.001e0, 2) difference"
+                + " FROM TABLE(sequence(1, 10000)) AS numbers(i)");
+        trino.sql("SET SESSION own.remove_orphan_files_min_retention = '0s'");
+        trino.sql("ALTER TABLE own.default.charges EXECUTE remove_orphan_files(retention_threshold => '0s')");
+
+        assertThat(cluster.scan("charges")).hasSize(10_000);
+    }
+
     /** Fails if the rows differ. */
     private static boolean readsLessForTheSameRows(String query, String table) {
         List<List<String>> expected = rows(query, "stock.db." + table);

@@ -1,7 +1,5 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.format.text.CsvOptions;
-import java.nio.charset.StandardCharsets;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.client.Count;
@@ -12,8 +10,10 @@ import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,12 @@ public final class LookupCommand extends ReadingCommand {
                 values,
                 terminal(),
                 () -> index.status().columns(),
-                null, new CsvOptions(StandardCharsets.UTF_8, CsvOptions.EmptyRows.AUTO, CsvOptions.QuotedEmpty.AUTO, Apostrophes.of(rawText() && !guardedText, guardedText)));
+                null,
+                new CsvOptions(
+                        StandardCharsets.UTF_8,
+                        CsvOptions.EmptyRows.AUTO,
+                        CsvOptions.QuotedEmpty.AUTO,
+                        Apostrophes.of(rawText() && !guardedText, guardedText)));
         Read read = lookupRead();
         if (count) {
             print(index.count(match, read));

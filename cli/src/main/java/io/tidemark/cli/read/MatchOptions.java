@@ -1,12 +1,11 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.format.text.CsvOptions;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Match;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.text.CsvOptions.Apostrophes;
+import io.tidemark.format.text.CsvOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +43,11 @@ public final class MatchOptions {
     }
 
     public Match match(
-            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, @Nullable FileFormat format, CsvOptions options) {
+            List<String> values,
+            Terminal terminal,
+            Supplier<List<String>> columnNames,
+            @Nullable FileFormat format,
+            CsvOptions options) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
             given.add(Match.in(allValues(values, terminal, columnNames, format, options)));
@@ -66,7 +69,11 @@ public final class MatchOptions {
     }
 
     private List<Object> allValues(
-            List<String> values, Terminal terminal, Supplier<List<String>> columnNames, @Nullable FileFormat format, CsvOptions options) {
+            List<String> values,
+            Terminal terminal,
+            Supplier<List<String>> columnNames,
+            @Nullable FileFormat format,
+            CsvOptions options) {
         Function<String, Object> parse = text -> value(text, columnNames);
         List<Object> inFile = valuesFile == null
                 ? List.of()

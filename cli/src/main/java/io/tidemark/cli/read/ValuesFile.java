@@ -1,10 +1,9 @@
 package io.tidemark.cli.read;
 
-import java.util.regex.Matcher;
-import io.tidemark.format.text.CsvOptions;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.CsvOptions.Apostrophes;
 import io.tidemark.format.text.RowInput;
 import java.io.ByteArrayInputStream;
@@ -18,6 +17,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +80,8 @@ final class ValuesFile {
                     .toList();
             if (!fields.isEmpty()
                     && columns.stream().skip(fields.size()).anyMatch(column -> fieldOf(column, header) >= 0)) {
-                throw ErrorCode.INVALID.error(
-                        "Its first line names later columns of the index, but not '" + columns.get(fields.size()) + "'");
+                throw ErrorCode.INVALID.error("Its first line names later columns of the index, but not '"
+                        + columns.get(fields.size()) + "'");
             }
             if (!fields.isEmpty()) {
                 return columns.size() > 1
@@ -146,7 +146,10 @@ final class ValuesFile {
                                 + ". Put quotes around a value that holds the separator.");
             }
             List<@Nullable String> tuple = new ArrayList<>();
-            fields.forEach(field -> tuple.add(cells.get(field) instanceof String cell && !(emptyIsNull && cell.isEmpty()) ? apostrophes.read(cell) : null));
+            fields.forEach(field -> tuple.add(
+                    cells.get(field) instanceof String cell && !(emptyIsNull && cell.isEmpty())
+                            ? apostrophes.read(cell)
+                            : null));
             Object value = tuple.size() == 1 ? tuple.getFirst() : tuple;
             if (value != null) {
                 values.add(value);

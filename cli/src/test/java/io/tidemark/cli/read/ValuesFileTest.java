@@ -1,13 +1,12 @@
 package io.tidemark.cli.read;
 
-import io.tidemark.format.text.CsvOptions;
-import io.tidemark.cli.common.FileFormat;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.format.text.CsvOptions.Apostrophes;
+import io.tidemark.cli.common.FileFormat;
+import io.tidemark.format.text.CsvOptions;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,7 +63,8 @@ class ValuesFileTest {
                 .containsExactly("Köln");
 
         Path json = Files.writeString(dir.resolve("b.txt"), "\"York\"\n");
-        assertThat(new ValuesFile(json, FileFormat.JSONL, CsvOptions.DEFAULT).values(() -> List.of("town"), line -> line))
+        assertThat(new ValuesFile(json, FileFormat.JSONL, CsvOptions.DEFAULT)
+                        .values(() -> List.of("town"), line -> line))
                 .containsExactly("York");
         assertThatThrownBy(() -> new ValuesFile(json, FileFormat.PARQUET, CsvOptions.DEFAULT))
                 .hasMessageContaining("text, CSV or JSON");

@@ -1,6 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
@@ -19,6 +18,7 @@ import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,7 +79,9 @@ public record Replacements(Storage node, TableState state) {
     /** Unless a later output has its rows. */
     private Optional<DataFile> ifFlawed(DataFile output) {
         return flawOf(output)
-                .filter(_ -> lineOf(output).stream().skip(1).allMatch(later -> flawOf(later).isPresent()))
+                .filter(_ -> lineOf(output).stream()
+                        .skip(1)
+                        .allMatch(later -> flawOf(later).isPresent()))
                 .map(flaw -> {
                     long before = output.addedAt() - 1;
                     LOG.warn(

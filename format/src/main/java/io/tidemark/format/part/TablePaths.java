@@ -53,6 +53,14 @@ public record TablePaths(String tableId) implements Origin {
         return "incoming/" + tableId + "/";
     }
 
+    /**
+     * The location that Iceberg clients are told. Some delete whatever lies there and is in no manifest, so the committed copies
+     * stay outside it. A server below level 5 takes manifests only from the top.
+     */
+    public String ofClients(int featureLevel) {
+        return featureLevel < 5 ? incoming() : incoming() + "client/";
+    }
+
     /** Lists of the files outside the store that the table no longer needs. */
     public String released() {
         return root() + "released/";

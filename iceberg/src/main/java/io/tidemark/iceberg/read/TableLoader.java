@@ -215,7 +215,7 @@ public final class TableLoader {
     public JsonNode metadata(TableHeader header, long updatedMillis, List<MetadataJson.Listed> snapshots) {
         return MetadataJson.of(
                 ServedProperties.uuidOf(header.id()),
-                IcebergPaths.of(context.store(), new TablePaths(header.id()).incoming()),
+                IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients(header.level())),
                 new IcebergView(header.schema(), header.properties()),
                 ServedProperties.of(header),
                 updatedMillis,

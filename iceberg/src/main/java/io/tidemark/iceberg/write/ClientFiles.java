@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.write;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
@@ -40,6 +41,7 @@ record ClientFiles(
         StoreFileIO metadataIo = new StoreFileIO(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming() + "metadata/", path)
+                        .or(() -> IcebergPaths.keyOf(store, paths.ofClients(FeatureLevel.NEWEST) + "metadata/", path))
                         .orElseThrow(() -> Updates.refuse("read " + path, "it is not in the table's metadata folder")));
         StoreFileIO dataIo = new StoreFileIO(
                 store,

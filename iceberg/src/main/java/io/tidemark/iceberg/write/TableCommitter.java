@@ -2,6 +2,7 @@ package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
@@ -271,7 +272,9 @@ public final class TableCommitter {
             throw Updates.refuse("change the table's UUID", "it is the table's id");
         }
         if (updates.location != null
-                && !updates.location.equals(IcebergPaths.of(context.store(), new TablePaths(header.id()).incoming()))) {
+                && Stream.of(FeatureLevel.FIRST, FeatureLevel.NEWEST)
+                        .map(level -> IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients(level)))
+                        .noneMatch(updates.location::equals)) {
             throw locationRefused();
         }
     }

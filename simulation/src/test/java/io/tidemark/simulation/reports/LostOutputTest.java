@@ -1,7 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +13,10 @@ import io.tidemark.timeline.state.DataFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostOutputTest {
@@ -81,12 +81,16 @@ class LostOutputTest {
                     .map(id -> {
                         story.write(row(id, "b"));
                         story.compact();
-                        return story.state().filesAt(story.state().instant()).findFirst().orElseThrow();
+                        return story.state()
+                                .filesAt(story.state().instant())
+                                .findFirst()
+                                .orElseThrow();
                     })
                     .toList();
             assertThat(outputs).extracting(DataFile::rows).containsExactly(2, 3);
             outputs.subList(firstLost ? 0 : 1, secondLost ? 2 : 1)
-                    .forEach(output -> story.cluster.oracle().sabotage(output.source().location()));
+                    .forEach(output ->
+                            story.cluster.oracle().sabotage(output.source().location()));
 
             story.cleanAll();
 
