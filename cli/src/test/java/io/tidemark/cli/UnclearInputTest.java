@@ -155,7 +155,7 @@ class UnclearInputTest {
         save("bare", "id:long", "{\"id\": 1}");
         shell.ok("import days lake/days --key id");
         assertThat(upload("days", PARQUET, "lake/bare.parquet")).contains("[status]");
-        assertThat(upload("days", PARQUET, file.toString())).contains("\"part\"");
+        assertThat(upload("days", PARQUET, file.toString())).contains("[day]");
         save("next", "id:long status:string", "{\"id\": 2, \"status\": \"sent\"}");
         assertThat(upload("days", PARQUET, "lake/next.parquet")).contains("\"part\"");
         shell.ok("table input days --missing-columns refuse");
@@ -197,9 +197,9 @@ class UnclearInputTest {
 
         shell.ok("table add-column earlier depot:string");
         shell.ok("write earlier - --format csv", "id,postcode,status,depot\n7,SW1,sent,LHR\n");
-        shell.ok("write earlier whole.csv");
-        shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status]");
-        assertThat(shell.rows("scan earlier")).containsExactly("7,SW1,sent,", "8,N1,,");
+        shell.fails(ExitCode.INVALID, "write earlier whole.csv", "[depot]");
+        shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status, depot]");
+        assertThat(shell.rows("scan earlier")).containsExactly("7,SW1,sent,LHR", "8,N1,,");
     }
 
     @Test

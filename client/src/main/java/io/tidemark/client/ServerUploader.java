@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Servers;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.RowCheck;
 import io.tidemark.format.part.TableSpec;
@@ -27,15 +28,16 @@ final class ServerUploader implements Uploader {
     }
 
     @Override
-    public String upload(PartKind kind, Iterator<Object[]> rows) {
+    public String upload(PartKind kind, Iterator<Object[]> rows, Omissions omissions) {
         List<Column> columns = kind.columns(first.schema());
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         ParquetWriter file = new ParquetWriter(columns, body);
         RowCheck check = new RowCheck(columns);
-        for (int number = 1; rows.hasNext(); number++) {
-            file.write(check.copyOf(rows.next(), number));
+        int count = 0;
+        while (rows.hasNext()) {
+            file.write(check.copyOf(rows.next(), ++count));
         }
-        file.finish("part");
+        file.finish("part", omissions.takeFirst(count).asNotes());
         String path = tablePath + "/parts?kind=" + kind.name().toLowerCase(Locale.ROOT);
         return servers.json(Call.of("POST", path, MediaType.PARQUET, body.toByteArray())
                         .asLengthy()

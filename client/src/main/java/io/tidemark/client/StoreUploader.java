@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartWriter;
 import io.tidemark.format.part.TableSpec;
@@ -27,8 +28,8 @@ final class StoreUploader implements Uploader {
     }
 
     @Override
-    public String upload(PartKind kind, Iterator<Object[]> rows) {
-        return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows);
+    public String upload(PartKind kind, Iterator<Object[]> rows, Omissions omissions) {
+        return parts.write(first.schema(), scheduler.fork(this::currentSpec), kind, rows, omissions);
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param uncheckedKeys rows of its first import may share a key, so Iceberg clients are not told of the key
  * @param guessedColumns those whose types were taken from a file
  * @param expectedColumns how many of the first columns a file must have; null if that was never set
+ * @param refusesMissingColumns its owner requires those of all input, also while the table is empty
  */
 public record TableInfo(
         String name,
@@ -30,6 +31,7 @@ public record TableInfo(
         boolean uncheckedKeys,
         List<String> guessedColumns,
         @Nullable Integer expectedColumns,
+        boolean refusesMissingColumns,
         List<IndexStatus> indexes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Follows follows) {
     public TableInfo {

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -34,7 +35,7 @@ public final class TableWriter {
         this.uploader = uploader;
     }
 
-    /** The table's columns when this writer was made. Columns added since are null in its rows. */
+    /** The table's columns when this writer was made. Later ones are null in its rows, and a commit that would wipe a value there is refused. */
     public List<Column> columns() {
         return schema.columns();
     }
@@ -46,25 +47,31 @@ public final class TableWriter {
 
     /** Uploads one part of rows to append or, on a keyed table, to upsert. */
     public String prepare(Iterable<Object[]> rows) {
-        return uploader.upload(PartKind.ROWS, rows.iterator());
+        return uploader.upload(PartKind.ROWS, rows.iterator(), new Omissions());
     }
 
     /** Uploads one part of record keys to delete. */
     public String prepareDeletes(Iterable<Object[]> keys) {
-        return uploader.upload(PartKind.DELETES, keys.iterator());
+        return uploader.upload(PartKind.DELETES, keys.iterator(), new Omissions());
     }
 
     /** Uploads any number of rows as several parts at a time, in bounded memory. The parts are in row order. */
     public List<String> prepareAll(PartKind kind, Iterator<Object[]> rows) {
+        return prepareAll(kind, rows, new Omissions());
+    }
+
+    /** The same for rows whose reader notes the fields that they leave out. */
+    public List<String> prepareAll(PartKind kind, Iterator<Object[]> rows, Omissions omissions) {
         List<CompletableFuture<String>> parts = new ArrayList<>();
         new PartBatches(rows, columns(kind)).forEachRemaining(batch -> {
             if (parts.size() >= PARALLEL_UPLOADS) {
                 scheduler.await(parts.get(parts.size() - PARALLEL_UPLOADS));
             }
-            parts.add(scheduler.fork(() -> upload(kind, batch)));
+            Omissions ofBatch = omissions.takeFirst(batch.size());
+            parts.add(scheduler.fork(() -> upload(kind, batch, ofBatch)));
         });
         return parts.isEmpty()
-                ? List.of(uploader.upload(kind, Collections.emptyIterator()))
+                ? List.of(uploader.upload(kind, Collections.emptyIterator(), omissions))
                 : parts.stream().map(scheduler::await).toList();
     }
 
@@ -79,14 +86,14 @@ public final class TableWriter {
     }
 
     /** A large part cannot leave a store that fails under it, but a second try passes that store over. */
-    private String upload(PartKind kind, List<Object[]> rows) {
+    private String upload(PartKind kind, List<Object[]> rows, Omissions omissions) {
         try {
-            return uploader.upload(kind, rows.iterator());
+            return uploader.upload(kind, rows.iterator(), omissions.copy());
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.UNAVAILABLE || !uploader.mayDoBetter()) {
                 throw e;
             }
-            return uploader.upload(kind, rows.iterator());
+            return uploader.upload(kind, rows.iterator(), omissions);
         }
     }
 }

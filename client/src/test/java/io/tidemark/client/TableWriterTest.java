@@ -32,7 +32,7 @@ class TableWriterTest {
     @Test
     void partsKeepTheOrderOfTheirRowsWhicheverFinishesFirst() {
         CompletableFuture<Boolean> secondDone = new CompletableFuture<>();
-        Uploader outOfOrder = (kind, rows) -> {
+        Uploader outOfOrder = (kind, rows, omissions) -> {
             long first = (Long) rows.next()[0];
             if (first == 0) {
                 secondDone.join();
@@ -48,8 +48,9 @@ class TableWriterTest {
 
     @Test
     void noRowsGiveOneEmptyPartAndAFailedUploadFailsAll() {
-        assertThat(prepare((kind, rows) -> "rows: " + rows.hasNext(), 0)).containsExactly("rows: false");
-        Uploader failing = (kind, rows) -> {
+        assertThat(prepare((kind, rows, omissions) -> "rows: " + rows.hasNext(), 0))
+                .containsExactly("rows: false");
+        Uploader failing = (kind, rows, omissions) -> {
             throw ErrorCode.UNAVAILABLE.error("The store is away");
         };
         assertThatThrownBy(() -> prepare(failing, 1)).hasMessage("The store is away");
@@ -65,7 +66,7 @@ class TableWriterTest {
                     return new Object[] {Map.of("a", reused)};
                 })
                 .iterator();
-        Uploader both = (kind, rows) -> rows.next()[0] + " " + rows.next()[0];
+        Uploader both = (kind, rows, omissions) -> rows.next()[0] + " " + rows.next()[0];
         assertThat(new TableWriter(null, nested, both, scheduler).prepareAll(PartKind.ROWS, input))
                 .containsExactly("{a=[1]} {a=[2]}");
     }

@@ -5,9 +5,12 @@ import io.tidemark.core.Lookahead;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.PathValues;
+import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.text.ColumnGuesser;
 import io.tidemark.format.text.CsvOptions;
 import io.tidemark.format.text.InputRules;
@@ -36,10 +39,13 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
 
     public Stream<Object[]> rows(
             List<Column> columns, Scheduler scheduler, InputRules rules, Consumer<Map<String, String>> onDurations) {
-        RowInput reader = new RowInput(scheduler, rules, onDurations);
+        Schema schema = new Schema(columns, List.of());
+        PathValues inPath = PathValues.of(isRegularFile() ? path().toUri().toString() : "");
+        RowInput reader = new RowInput(scheduler, rules.withPathColumns(inPath.columnsIn(schema)), onDurations);
         InputStream input = open();
         Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && isRegularFile()
-                ? reader.readParquet(localFiles(), path().toUri().toString(), columns)
+                ? reader.readParquet(
+                        localFiles(), inPath.location(), columns, (FileOutline file) -> inPath.bind(schema, file))
                 : reader.read(type, input, columns, csv));
         Iterable<Object[]> named = () -> new Lookahead<>() {
             @Override

@@ -12,7 +12,6 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
-import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,9 +83,8 @@ final class CreateTable extends TableBoundCommand {
         required.forEach(schema::column);
         definitions.replaceAll(column -> new ColumnDefinition(
                 column.name(), column.type(), column.required() || required.contains(column.name())));
-        TableInfo created = options.create(
-                        client, table.name(), definitions, guessed, file != null && file.type() != MediaType.PARQUET)
-                .info();
+        TableInfo created =
+                options.create(client, table.name(), definitions, guessed).info();
         report(created, () -> {
             terminal().println("Created table " + created.name() + ".\n");
             ShowTable.printColumns(terminal(), created);

@@ -50,18 +50,10 @@ public final class NewTableOptions {
         return key;
     }
 
-    /**
-     * @param fromFile those of the columns whose types a file gave
-     * @param fromText whether that file was CSV or JSON Lines
-     */
-    public Table create(
-            TidemarkClient client,
-            String name,
-            List<ColumnDefinition> columns,
-            List<String> fromFile,
-            boolean fromText) {
+    /** @param fromFile those of the columns whose types a file gave */
+    public Table create(TidemarkClient client, String name, List<ColumnDefinition> columns, List<String> fromFile) {
         List<String> guessed = Schemas.create(columns, List.of()).columns().stream()
-                .filter(column -> fromFile.contains(column.name()) && InputRules.isRisky(column.type(), fromText))
+                .filter(column -> fromFile.contains(column.name()) && InputRules.isRisky(column.type()))
                 .map(Column::name)
                 .toList();
         Table table = client.createTable(name, columns, key, retention, erasure);

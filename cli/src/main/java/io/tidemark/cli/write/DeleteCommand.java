@@ -10,6 +10,7 @@ import io.tidemark.client.TableWriter;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
@@ -84,9 +85,11 @@ public final class DeleteCommand extends UploadingCommand {
             throw ErrorCode.INVALID.error("Nothing to delete. Give --key VALUE, or a file of keys.");
         }
         List<Column> columns = writer.columns(PartKind.DELETES);
-        List<String> parts = new ArrayList<>(uploadFiles(writer, PartKind.DELETES, rules, files));
+        List<String> parts =
+                new ArrayList<>(uploadFiles(writer, PartKind.DELETES, rules, Omissions.Said.NOTHING, files));
         if (!keys.isEmpty()) {
-            parts.addAll(uploadRows(writer, PartKind.DELETES, keys.stream().map(key -> parse(key, columns, rules))));
+            parts.addAll(uploadRows(
+                    writer, PartKind.DELETES, keys.stream().map(key -> parse(key, columns, rules)), new Omissions()));
         }
         return parts;
     }

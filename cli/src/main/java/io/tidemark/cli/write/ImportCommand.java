@@ -160,8 +160,7 @@ public final class ImportCommand extends CommittingCommand {
                     client,
                     table.name(),
                     columns,
-                    columns.stream().map(ColumnDefinition::name).toList(),
-                    false);
+                    columns.stream().map(ColumnDefinition::name).toList());
         }
         try {
             return commit(requestId -> table.importFiles(requestId, uris, upsert));

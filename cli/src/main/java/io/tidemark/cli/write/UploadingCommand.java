@@ -11,6 +11,7 @@ import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     private long rows;
     private Consumer<Map<String, String>> onDurations = _ -> {};
-    private BiConsumer<List<String>, List<String>> onLeftOut = (_, _) -> {};
+    private boolean keyed;
 
     /** Returns the parts, in order. */
     abstract List<String> upload(TableWriter writer, InputRules rules);
@@ -53,11 +53,12 @@ abstract class UploadingCommand extends CommittingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
-        onLeftOut = (written, columns) -> client.post(
-                "/v1/tables/" + table.name() + "/input/check", Map.of("parts", written, "missing", columns));
+
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
-            parts = upload(store == null ? table.writer() : table.writer(store), rulesOf(table.info()));
+            TableInfo info = table.info();
+            keyed = !info.key().isEmpty();
+            parts = upload(store == null ? table.writer() : table.writer(store), rulesOf(info));
         } catch (TidemarkException unusable) {
             // The rows of its own first run may be why the input is refused now.
             reportRepeat(instantOfFirstRun(table, unusable));
@@ -85,28 +86,25 @@ abstract class UploadingCommand extends CommittingCommand {
         throw unusable;
     }
 
-    final List<String> uploadFiles(TableWriter writer, PartKind kind, InputRules rules, List<String> names) {
+    final List<String> uploadFiles(
+            TableWriter writer, PartKind kind, InputRules rules, Omissions.Said said, List<String> names) {
         List<InputFile> files =
                 names.stream().map(name -> input.file(terminal(), name)).toList();
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {
-                List<String> leftOut = new ArrayList<>();
-                InputRules reporting = rules.reporting(column -> leftOut.add(column.name()));
-                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, reporting, onDurations)) {
-                    List<String> ofFile = uploadRows(writer, kind, read);
-                    if (rules.expectedColumns() > 0 && !leftOut.isEmpty()) {
-                        onLeftOut.accept(ofFile, leftOut);
-                    }
-                    parts.addAll(ofFile);
+                Omissions omissions = new Omissions(said);
+                InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
+                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, ofFile, onDurations)) {
+                    parts.addAll(uploadRows(writer, kind, read, omissions));
                 }
             }
         }
         return parts;
     }
 
-    final List<String> uploadRows(TableWriter writer, PartKind kind, Stream<Object[]> read) {
-        return writer.prepareAll(kind, read.peek(row -> rows++).iterator());
+    final List<String> uploadRows(TableWriter writer, PartKind kind, Stream<Object[]> read, Omissions omissions) {
+        return writer.prepareAll(kind, read.peek(row -> rows++).iterator(), omissions);
     }
 
     private @Nullable ObjectStore directStore(TidemarkClient client) {
@@ -120,9 +118,9 @@ abstract class UploadingCommand extends CommittingCommand {
     /** Any last columns of a table that has no note of them may have been added under a running writer. */
     private static InputRules rulesOf(TableInfo table) {
         boolean replacesRows = !table.key().isEmpty() && table.storedRows() > 0;
-        return new InputRules(
-                table.name(),
-                Set.copyOf(table.guessedColumns()),
-                replacesRows ? Objects.requireNonNullElse(table.expectedColumns(), 1) : 0);
+        int expected = Objects.requireNonNullElse(table.expectedColumns(), 1);
+        InputRules rules =
+                new InputRules(table.name(), Set.copyOf(table.guessedColumns()), replacesRows ? expected : 0);
+        return table.refusesMissingColumns() ? rules.requiring(expected) : rules;
     }
 }

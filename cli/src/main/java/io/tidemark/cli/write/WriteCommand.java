@@ -3,9 +3,11 @@ package io.tidemark.cli.write;
 import io.tidemark.cli.common.MissingColumns;
 import io.tidemark.cli.common.Words;
 import io.tidemark.client.TableWriter;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.text.InputRules;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,13 +31,13 @@ public final class WriteCommand extends UploadingCommand {
             names = "--missing-columns",
             paramLabel = "refuse|null",
             description =
-                    "With null, a file may lack columns of a keyed table, and the rows that it replaces lose those values.")
-    private MissingColumns missing = MissingColumns.REFUSE;
+                    "With null, a file may lack columns of a keyed table, and the rows that it replaces lose those values. With refuse it must have them all. Default: as the table says.")
+    private @Nullable MissingColumns missing;
 
     @Override
     List<String> upload(TableWriter writer, InputRules rules) {
-        return uploadFiles(
-                writer, PartKind.ROWS, missing == MissingColumns.NULL ? rules.allowingMissingColumns() : rules, files);
+        Omissions.Said said = missing == null ? Omissions.Said.NOTHING : Omissions.Said.valueOf(missing.name());
+        return uploadFiles(writer, PartKind.ROWS, rules, said, files);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.engine.columns;
 
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.text.InputRules;
@@ -20,19 +21,21 @@ public final class InputProperties {
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
         Stream<Column> guessed = table.following() == null ? unconfirmed(table.header()).stream() : Stream.empty();
-        return new InputRules(
+        InputRules rules = new InputRules(
                 table.name(),
                 guessed.map(Column::name).collect(Collectors.toSet()),
                 replacesRows(table) ? expectedColumns(table.header()).orElse(1) : 0);
+        return isStrict(table) ? rules.requiring(expectedColumns(table.header()).orElse(0)) : rules;
     }
 
-    /** The columns whose values no input may lose by leaving them out. The others were added under running writers. */
-    public static List<Column> guardedColumns(TableState table) {
-        List<Column> columns = table.schema().columns();
-        int count = expectedColumns(table.header())
-                .or(() -> HeaderNote.EARLIER_COLUMNS.in(table.header()))
-                .orElse(columns.size());
-        return columns.stream().limit(replacesRows(table) ? count : 0).toList();
+    /** Whether a write must lose no value by leaving its field out. */
+    public static boolean guardsValues(TableHeader table, Omissions.Said said) {
+        return table.schema().keyed()
+                && switch (said) {
+                    case NOTHING -> expectedColumns(table).orElse(1) > 0;
+                    case REFUSE -> true;
+                    case NULL -> false;
+                };
     }
 
     private static boolean replacesRows(TableState table) {
@@ -41,7 +44,7 @@ public final class InputProperties {
 
     /**
      * Unless the owner has said otherwise, a program's Parquet may lack the columns that the table's own files keep in their
-     * paths, and any of a table that it may have been writing since an earlier release. The {@link #guardedColumns} still apply to the latter.
+     * paths, and any of a table that it may have been writing since an earlier release. It must still {@linkplain #guardsValues lose no value}.
      */
     public static InputRules rulesForParquetOfPrograms(TableState table) {
         if (isStrict(table)) {
@@ -59,7 +62,7 @@ public final class InputProperties {
         return isStrict(table) ? rulesOf(table) : rulesOf(table).allowingMissingColumns();
     }
 
-    private static boolean isStrict(TableState table) {
+    public static boolean isStrict(TableState table) {
         return HeaderNote.EXPECTS_COLUMNS_OF_PROGRAMS.in(table.header()).orElse(false);
     }
 

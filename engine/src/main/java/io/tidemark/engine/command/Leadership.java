@@ -8,11 +8,13 @@ import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.KeptEntries;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Everything that runs on a table's sequencer, and that commands act on. */
 public record Leadership(
@@ -26,7 +28,9 @@ public record Leadership(
         ReadPins readPins,
         Follower follower,
         AlterationGate alterations,
-        CommitCopies commitCopies) {
+        CommitCopies commitCopies,
+        CommitQueue commitQueue,
+        Supplier<TableReader> reader) {
 
     public static Leadership begin(
             Term term,
@@ -36,7 +40,8 @@ public record Leadership(
             KeptHashes hashes,
             KeptEntries entries,
             FileRoom room,
-            BooleanSupplier hasName) {
+            BooleanSupplier hasName,
+            Supplier<TableReader> reader) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
         TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
@@ -61,6 +66,8 @@ public record Leadership(
                 readPins,
                 follower,
                 new AlterationGate(term),
-                new CommitCopies(term.state().leader().epoch()));
+                new CommitCopies(term.state().leader().epoch()),
+                new CommitQueue(term),
+                reader);
     }
 }

@@ -3,7 +3,7 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.part.Part;
+import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.ImportPolicy;
@@ -58,7 +58,7 @@ public record CatalogFiles(
     }
 
     /** Takes the commit's parts followed by these files. */
-    void putInOrder(List<Part> parts) {
+    void putInOrder(List<OfferedPart> parts) {
         Collections.rotate(parts.subList(parts.size() - sources.size() - partsAfter, parts.size()), -partsAfter);
     }
 

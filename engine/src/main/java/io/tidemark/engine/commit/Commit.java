@@ -128,6 +128,7 @@ public record Commit(
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
         Committed committed;
+        WipeGuard guard;
         // A copy that has lost the race to another need not read on.
         try (var _ = term.scheduler()
                 .bound(() -> term.lifetime().alive()
@@ -135,23 +136,29 @@ public record Commit(
             CommitLoader loader = new CommitLoader(leader, this);
             claim = loader.claim();
             TableState judged = requireNew(term, claim);
-            Committed loaded = loader.load();
+            CommitLoader.Loaded loaded = loader.load();
+            guard = loaded.guard();
             // Or else a load that takes longer than receipts stay in the state could never commit.
             if (term.state().ledger().hasStoredSince(judged.instant())) {
                 judged = requireNew(term, claim);
             }
-            committed = loaded.withFilesJudgedIn(judged)
+            committed = loaded.change()
+                    .withFilesJudgedIn(judged)
                     .withSnapshotId(SnapshotIds.draw(term.scheduler().random()));
         } catch (TidemarkException unusable) {
             return reject(term, schema, claim, copy, unusable);
         }
         try {
-            Outcome outcome = new StagedCommit(term, committed).record();
+            Outcome outcome = new StagedCommit(term, committed, guard).record();
             if (outcome.recorded()) {
                 ifRecorded.run();
             }
             return outcome.instant();
         } catch (TidemarkException e) {
+            // Another copy may find no value in its way.
+            if (e.code() == ErrorCode.INVALID || e.code() == ErrorCode.DAMAGED || e.code() == ErrorCode.TOO_LARGE) {
+                return reject(term, schema, claim, copy, e);
+            }
             if (e.code() != ErrorCode.EXPIRED) {
                 throw e;
             }

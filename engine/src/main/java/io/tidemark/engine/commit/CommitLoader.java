@@ -3,10 +3,11 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.format.part.Part;
+import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TableSpec;
@@ -37,6 +38,8 @@ final class CommitLoader {
 
     /** With more at once, further requests would only lengthen the queues. */
     private static final int MOST_COMMITS_TO_HURRY = 8;
+
+    record Loaded(Committed change, WipeGuard guard) {}
 
     private final Leadership leader;
     private final Storage node;
@@ -96,7 +99,7 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
-    Committed load() {
+    Loaded load() {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
         Scheduler scheduler = node.scheduler();
@@ -115,30 +118,41 @@ final class CommitLoader {
                         leader.hashes()::keep,
                         this::keepEntries)
                 .showingPartsTo(part -> leader.hashes().coming().add(table.id(), part));
-        List<Part> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
+        List<OfferedPart> parts = new ArrayList<>(scheduler.map(tokens, PARALLEL_READS, token -> {
             scheduler.betweenSteps();
-            return loader.load(table, token);
+            return loader.loadOffer(table, token);
         }));
-        parts.removeIf(part -> part.data() == null && part.keys() == null);
+        parts.removeIf(offer -> offer.part().data() == null && offer.part().keys() == null);
         FileParts fileParts = new FileParts(leader, store, table, upload);
         List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
         boolean needsKeys = table.schema().keyed() && !firstImport;
-        parts.addAll(needsKeys ? fileParts.withKeys(sources) : fileParts.withoutKeys(sources));
+        parts.addAll(needsKeys ? fileParts.withKeys(sources, nullsMayBeFillers()) : fileParts.withoutKeys(sources));
         scheduler.await(stored);
         claims.forEach(scheduler::await);
         if (catalog != null) {
             catalog.putInOrder(parts);
         }
         boolean usedUpload = needsKeys && !sources.isEmpty();
-        return new Committed(
+        Committed change = new Committed(
                 claim(usedUpload),
-                parts,
+                parts.stream().map(OfferedPart::part).toList(),
                 firstImport,
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
                         : catalog.deleted().vectors(),
                 catalog == null ? SnapshotTerms.NONE : catalog.terms(),
                 !imports);
+        return new Loaded(change, new WipeGuard(leader, parts, table.schema()));
+    }
+
+    /**
+     * An Iceberg client fills the columns that its user left out with nulls, which look like nulls that were meant. Only the
+     * table's owner can have them doubted.
+     */
+    private boolean nullsMayBeFillers() {
+        return catalog != null
+                && catalog.terms().id() != 0
+                && InputProperties.isStrict(leader.term().state());
     }
 
     /** What went to a blank disk would be missing once the right one is back. The check runs beside the reads of the parts. */

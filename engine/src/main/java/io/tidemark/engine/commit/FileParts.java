@@ -6,18 +6,24 @@ import io.tidemark.core.HeapGate;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.engine.task.Output;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetReader;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.KeysRef;
+import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Types;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.format.tail.KeySetBuilder;
 import io.tidemark.store.Locations;
@@ -27,6 +33,8 @@ import io.tidemark.store.Twins;
 import io.tidemark.store.WholeObjects;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Makes parts of files that others wrote, from their footers and keys. It takes one step for each file, so a large
@@ -76,17 +84,46 @@ final class FileParts {
                 some -> node.scheduler().map(some, parallelism, file -> inspect(file.location())));
     }
 
-    List<Part> withoutKeys(List<ParquetSource> sources) {
-        return sources.stream().map(source -> new Part(source, null, Map.of())).toList();
+    List<OfferedPart> withoutKeys(List<ParquetSource> sources) {
+        return sources.stream()
+                .map(source -> new OfferedPart(new Part(source, null, Map.of()), new Omissions()))
+                .toList();
     }
 
-    List<Part> withKeys(List<ParquetSource> sources) {
+    /** @param nullsMayBeFillers whether a field with nothing but nulls counts as left out */
+    List<OfferedPart> withKeys(List<ParquetSource> sources, boolean nullsMayBeFillers) {
         if (sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
             throw ErrorCode.TOO_LARGE.error(
                     "Cannot upsert more than " + MAX_KEYS + " rows from files in one commit. Commit them in several.");
         }
-        return node.scheduler()
-                .map(sources, PARALLEL_KEY_READS, source -> new Part(source, storeKeys(source), Map.of()));
+        return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, nullsMayBeFillers));
+    }
+
+    private OfferedPart offer(ParquetSource source, boolean nullsMayBeFillers) {
+        node.scheduler().betweenSteps();
+        List<Column> columns = table.schema().columns();
+        ParquetReader file;
+        List<Column> lacking;
+        try {
+            file = parquet.open(source);
+            // A path that gives null has said so.
+            Set<Integer> inPath = PathValues.of(source.location()).columnsIn(table.schema());
+            lacking = (nullsMayBeFillers
+                            ? unfilled(columns, parquet.filledFields(source, columns))
+                            : file.lacking(columns).stream())
+                    .filter(field -> !inPath.contains(field.id()))
+                    .toList();
+        } catch (DamagedObjectException unreadable) {
+            throw invalid(unreadable);
+        }
+        return OfferedPart.lacking(new Part(source, storeKeys(source, file), Map.of()), lacking);
+    }
+
+    private static Stream<Column> unfilled(List<Column> fields, Set<Integer> filled) {
+        return fields.stream()
+                .flatMap(field -> OpenFields.idsIn(field).noneMatch(filled::contains)
+                        ? Stream.of(field)
+                        : unfilled(Types.children(field.type()), filled));
     }
 
     private ParquetSource inspect(String file) {
@@ -98,20 +135,19 @@ final class FileParts {
         }
     }
 
-    private KeysRef storeKeys(ParquetSource source) {
-        node.scheduler().betweenSteps();
+    private KeysRef storeKeys(ParquetSource source, ParquetReader file) {
         return HeapGate.during(
                 node.scheduler(),
                 BYTES_PER_KEY * source.rows(),
                 "the record keys of " + source.location(),
-                () -> readAndStoreKeys(source));
+                () -> readAndStoreKeys(source, file));
     }
 
-    private KeysRef readAndStoreKeys(ParquetSource source) {
+    private KeysRef readAndStoreKeys(ParquetSource source, ParquetReader file) {
         leader.hashes().coming().add(table.id(), new ComingPart(new Part(source, null, Map.of()), "", new byte[0]));
         KeySetBuilder keys = new KeySetBuilder();
         try {
-            parquet.open(source).readKeys(table.schema().keyColumns(), keys::add);
+            file.readKeys(table.schema().keyColumns(), keys::add);
         } catch (DamagedObjectException unreadable) {
             throw invalid(unreadable);
         }

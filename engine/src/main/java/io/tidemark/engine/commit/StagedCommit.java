@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Records a commit of many files in small steps, so that it holds no other commit up. */
-record StagedCommit(Term term, Committed whole) {
+record StagedCommit(Term term, Committed whole, WipeGuard guard) {
     private static final int PAGES_PER_BATCH = 4;
 
     /** Each later commit of files reads a page of each run of receipts, so fewer go into the state. */
@@ -36,7 +36,7 @@ record StagedCommit(Term term, Committed whole) {
         if (whole.parts().size() <= pageFiles
                 || term.state().header().level() < FilePage.FEATURE_LEVEL
                 || whole.parts().stream().anyMatch(part -> !part.entries().isEmpty())) {
-            return term.record(whole);
+            return guard.record(whole);
         }
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, Duration.ZERO)) {
             try {
@@ -56,11 +56,11 @@ record StagedCommit(Term term, Committed whole) {
         // Cleanup looks only in the state for the receipts of the files that it may delete.
         if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
                 || !files.stream().allMatch(Locations::isUri)) {
-            return term.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
+            return guard.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
         }
         List<ReceiptKey> keys =
                 files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
-        return term.record(whole.with(new StagedParts(
+        return guard.record(whole.with(new StagedParts(
                 job.pin(),
                 pages.size(),
                 new ReceiptArchiver(term).storeAhead(job, keys),

@@ -7,11 +7,13 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.columns.TimeUnits;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.FooterSteps;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.commit.SharedInspection;
 import io.tidemark.engine.imports.FirstImportKeys.Duplicate;
@@ -30,6 +32,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.PropertyChanges;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
@@ -38,8 +41,6 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +51,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -76,10 +76,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     private record Checked(Commit commit, KeyCheck keys) {}
 
-    private record Found(
-            SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay, List<Column> leftOut) {
+    private record Found(SharedInspection.Offer offer, Map<String, String> units, Set<String> timesOfDay) {
         Found at(String location) {
-            return new Found(new SharedInspection.Offer(location, offer.binding()), units, timesOfDay, leftOut);
+            return new Found(new SharedInspection.Offer(location, offer.binding()), units, timesOfDay);
         }
     }
 
@@ -224,12 +223,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         PathSpellings.check(table, offers);
         List<ParquetSource> sources =
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
-        Map<String, List<Column>> leftOut = new HashMap<>();
-        found.stream()
-                .filter(file -> !file.leftOut.isEmpty())
-                .forEach(file -> leftOut.put(file.offer.location(), file.leftOut));
-        new ReplacedValues(table, server.reader(table))
-                .requireNoneLostByFiles(sources, file -> leftOut.getOrDefault(file.location(), List.of()));
+        new ReplacedValues(table, server.reader(table)).requireNoneLostByAddedFiles(sources);
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
         boolean checked = unread == KeyCheck.SKIPPED && keys.areQuickToCheck();
         Optional<Duplicate> duplicate = checked ? keys.firstDuplicate((_, _) -> false) : Optional.empty();
@@ -240,14 +234,19 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         changes.putAll(PathColumns.changes(
                 table.header().properties(),
                 sources.stream().map(ParquetSource::binding).toList()));
-        declare(table, changes);
+        SnapshotTerms terms = SnapshotTerms.NONE;
+        if (table.header().level() < PropertyChanges.FEATURE_LEVEL) {
+            declare(table, changes);
+        } else if (!changes.isEmpty()) {
+            terms = terms.with(PropertyChanges.of(table.header(), changes));
+        }
         return new Checked(
                 new Commit(
                         commit.requestId(),
                         commit.parts(),
                         List.of(),
                         commit.upsert() || duplicate.isPresent(),
-                        new CatalogFiles(table.id(), sources, null, SnapshotTerms.NONE),
+                        new CatalogFiles(table.id(), sources, null, terms),
                         commit.imports() || duplicate.isPresent()),
                 !checked ? unread : duplicate.isEmpty() ? KeyCheck.PASSED : KeyCheck.NOT_NEEDED);
     }
@@ -322,21 +321,15 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                         + column.name() + "'. Put the file itself there.");
             }
         }
-        List<Column> leftOut = new ArrayList<>();
         try {
-            Set<Integer> inPath = schema.columns().stream()
-                    .filter(link::names)
-                    .map(Column::id)
-                    .collect(Collectors.toSet());
-            rules.reporting(leftOut::add).checkParquet(schema.columns(), file, inPath);
+            rules.withPathColumns(link.columnsIn(schema)).checkParquet(schema.columns(), file);
         } catch (TidemarkException unclear) {
             throw link.refuse(unclear.getMessage());
         }
         return new Found(
                 new SharedInspection.Offer(real, binding),
                 RowInput.unitsIn(file),
-                TimesOfDay.unitsIn(file).keySet(),
-                List.copyOf(leftOut));
+                TimesOfDay.unitsIn(file).keySet());
     }
 
     private TimeUnits times(TableState table) {

@@ -2,7 +2,9 @@ package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.PartitionFolder;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.columns.PathValues;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.DataFile;

@@ -3,6 +3,7 @@ package io.tidemark.engine.imports;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
+import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.SharedInspection.Offer;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;

@@ -2,6 +2,9 @@ package io.tidemark.format.parquet;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +22,8 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a file's footer says before any table is known.
@@ -35,6 +41,13 @@ public record FileOutline(
         BitSet filled,
         List<String> untyped,
         List<String> partitionedBy) {
+    /**
+     * A table's column or a field inside it, and the file's field of that name.
+     *
+     * @param field named by its whole path
+     */
+    public record Match(Column field, @Nullable FileField stored) {}
+
     static FileOutline of(List<FileField> fields, FileMetaData metadata) {
         Set<String> filled = metadata.getRow_groups().stream()
                 .flatMap(group -> group.getColumns().stream())
@@ -66,9 +79,24 @@ public record FileOutline(
                 PandasNote.partitions(metadata));
     }
 
-    private static boolean mayHoldValue(ColumnMetaData chunk) {
-        return chunk.getNum_values()
-                > (chunk.isSetStatistics() ? chunk.getStatistics().getNull_count() : 0);
+    static BitSet filledLeaves(FileMetaData metadata) {
+        BitSet leaves = new BitSet();
+        metadata.getRow_groups().stream()
+                .filter(group -> group.getNum_rows() > 0)
+                .flatMapToInt(group -> IntStream.range(0, group.getColumnsSize())
+                        .filter(leaf ->
+                                mayHoldValue(group.getColumns().get(leaf).getMeta_data())))
+                .forEach(leaves::set);
+        return leaves;
+    }
+
+    /** Polars multiplies a chunk's count of nulls by its pages, so that count proves nothing beside a bound. */
+    static boolean mayHoldValue(ColumnMetaData chunk) {
+        Statistics statistics = chunk.isSetStatistics() ? chunk.getStatistics() : new Statistics();
+        return chunk.getNum_values() > 0
+                && (statistics.getNull_count() != chunk.getNum_values()
+                        || statistics.isSetMin_value()
+                        || statistics.isSetMin());
     }
 
     /** @param field as {@link #durationUnits} names it */
@@ -94,6 +122,40 @@ public record FileOutline(
 
     public boolean holds(String column) {
         return fields.stream().anyMatch(field -> field.name().equalsIgnoreCase(column));
+    }
+
+    /** The column and each field inside it, as far down as the file has them. */
+    public Stream<Match> matches(Column column) {
+        return matches(column, column.name(), named(fields, column));
+    }
+
+    /** The fields that the file lacks inside a column that it has. */
+    public Stream<Column> lackingInside(Column column) {
+        return matches(column).skip(1).filter(match -> match.stored == null).map(Match::field);
+    }
+
+    private static Stream<Match> matches(Column field, String path, @Nullable FileField stored) {
+        Stream<Match> own = Stream.of(new Match(new Column(field.id(), path, field.type(), field.required()), stored));
+        if (stored == null || stored.shape() == FileField.Shape.FLAT) {
+            return own;
+        }
+        List<Column> inner = Types.children(field.type());
+        List<FileField> held = stored.children();
+        IntFunction<@Nullable FileField> storedAt = i ->
+                field.type() instanceof Type.Struct ? named(held, inner.get(i)) : i < held.size() ? held.get(i) : null;
+        return Stream.concat(
+                own,
+                IntStream.range(0, inner.size())
+                        .boxed()
+                        .flatMap(i ->
+                                matches(inner.get(i), path + "." + inner.get(i).name(), storedAt.apply(i))));
+    }
+
+    private static @Nullable FileField named(List<FileField> fields, Column column) {
+        return fields.stream()
+                .filter(field -> field.name().equalsIgnoreCase(column.name()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Only a user may decide that such a field is to be bare bytes, which is all that a rewritten file would have. */

@@ -33,10 +33,14 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -60,6 +64,8 @@ public final class ParquetFiles {
     private record FooterKey(ParquetSource origin) implements CacheKey {}
 
     private record SumsKey(ParquetSource origin) implements CacheKey {}
+
+    private record FilledKey(ParquetSource origin) implements CacheKey {}
 
     private record WholeKey(ParquetSource origin) implements CacheKey {}
 
@@ -346,6 +352,22 @@ public final class ParquetFiles {
         return fromFooter(source, List.of(column), FileBounds::countNoNulls);
     }
 
+    /** The ids of the flat fields in these columns of which the file may hold a value, as far as its footer tells. */
+    public Set<Integer> filledFields(ParquetSource source, List<Column> columns) {
+        BitSet leaves = cache.get(
+                new FilledKey(source),
+                () -> fromFooter(source, List.of(), (metadata, projection) -> FileOutline.filledLeaves(metadata)),
+                filled -> filled.size() / Byte.SIZE);
+        Set<Integer> ids = new HashSet<>(source.binding().constants().keySet());
+        for (Projection.Source stored :
+                new Projection(source.location(), footer(source), source.binding(), columns).sources()) {
+            if (stored.column() != null && leaves.get(stored.leaf().index())) {
+                ids.add(stored.column().id());
+            }
+        }
+        return ids;
+    }
+
     public boolean hasUuidBounds(ParquetSource source, List<Column> columns) {
         return fromFooter(source, columns, FileBounds::anyOfUuids);
     }
@@ -396,6 +418,14 @@ public final class ParquetFiles {
         return takeIn.surveyOf(location)
                 .orElseGet(() -> asInput(location, () -> inTakeIn(takeIn, location, file -> file.survey(takeIn))))
                 .outline();
+    }
+
+    /** The same for an upload. If its footer has a note of that name, {@code noted} gets it. */
+    public FileOutline outlineOf(String location, String note, Consumer<String> noted) {
+        return inspectForeign(location, 0, HeapAccount.DECODED_FOOTERS, file -> {
+            Footer.noteOf(file.metadata(), note).ifPresent(noted);
+            return file.outline();
+        });
     }
 
     private StoredFile stored(ParquetSource source) {

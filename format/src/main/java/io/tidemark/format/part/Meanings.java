@@ -42,9 +42,11 @@ record Meanings(Map<Long, Integer> byId) {
     Sidecar addTo(Sidecar sidecar) {
         ByteBuffer section = ByteBuffer.allocate(ENTRY_BYTES * byId.size());
         byId.forEach((id, checksum) -> section.putLong(id).putInt(checksum));
-        Map<Long, byte[]> sections = new LinkedHashMap<>(sidecar.sections());
-        sections.put(SECTION, section.array());
-        return new Sidecar(sidecar.rows(), sidecar.dataSize(), sidecar.footerChecksum(), sections, sidecar.unsorted());
+        return sidecar.with(SECTION, section.array());
+    }
+
+    boolean knows(Column column) {
+        return byId.containsKey(-(long) column.id());
     }
 
     boolean columnsAreAsIn(Meanings table) {

@@ -11,6 +11,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.run.ShardReader;
 import io.tidemark.format.run.UnsortedShard;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.tail.ComingPart;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -60,6 +61,10 @@ public final class PartLoader {
 
     /** Throws {@code invalid} for a token that no writer of this table made, and {@code refused} if the upload is gone. */
     public Part load(TableSpec table, PartToken token) {
+        return loadOffer(table, token).part();
+    }
+
+    public OfferedPart loadOffer(TableSpec table, PartToken token) {
         if (!token.tableId().equals(table.id())) {
             throw ErrorCode.INVALID.error("Invalid part '" + token + "': it was uploaded to another table");
         }
@@ -68,7 +73,7 @@ public final class PartLoader {
                 scheduler, 2 * token.sidecarSize(), "the keys and entries of a part", () -> read(table, token));
     }
 
-    private Part read(TableSpec table, PartToken token) {
+    private OfferedPart read(TableSpec table, PartToken token) {
         try {
             CompletableFuture<ParquetSource> footer = token.dataSize() == 0
                     ? null
@@ -94,11 +99,23 @@ public final class PartLoader {
                 }
             });
             loaded.accept(new ComingPart(part, token.sidecarLocation(), bytes));
-            return part;
+            Omissions omissions = Omissions.in(sidecar, token.sidecarLocation());
+            if (data != null && table.schema().keyed()) {
+                omissions.addToAllRows(unknownToWriter(table.schema().columns(), sidecar, data));
+            }
+            return new OfferedPart(part, omissions);
         } catch (MissingObjectException e) {
             throw ErrorCode.REFUSED.error(
                     "Cannot commit part '" + token + "': its upload is not in the store. Upload it again.", e);
         }
+    }
+
+    /** A writer of 0.4.0 notes no meanings, so only its file shows its columns. */
+    private List<Column> unknownToWriter(List<Column> columns, Sidecar sidecar, ParquetSource data) {
+        Meanings then = Meanings.in(sidecar);
+        return then.byId().isEmpty()
+                ? parquet.open(data).lacking(columns)
+                : columns.stream().filter(column -> !then.knows(column)).toList();
     }
 
     /** To any other index the part is debt. */

@@ -66,14 +66,14 @@ public final class PartSeries {
                 .toList();
     }
 
-    public String write(PartWriter writer) {
+    public String write(PartWriter writer, Omissions omissions) {
         List<String> tokens = new ArrayList<>();
         do {
             if (tokens.size() == MAX_PARTS) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write an upload whose rows and index entries take over "
                         + ((MAX_PARTS * partBytes) >> 20) + " MiB. Split its rows over several parts.");
             }
-            tokens.add(writer.write(table, kind, nextPart(), rowCount));
+            tokens.add(writer.write(table, kind, nextPart(), omissions, rowCount));
         } while (rows.hasNext());
         return String.join(SEPARATOR, tokens);
     }

@@ -18,7 +18,7 @@ public final class PartWriter {
     public static final int MAX_ROWS = 1 << 23;
 
     /** @param movable the file's bytes, if they are to be stored together with the sidecar */
-    private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable) {}
+    private record Encoded(Optional<ParquetSource> data, Optional<byte[]> movable, Omissions omissions) {}
 
     private final ObjectStore store;
     private final Scheduler scheduler;
@@ -30,12 +30,12 @@ public final class PartWriter {
 
     /** Returns the part's token. Each row holds the values of {@link PartKind#columns}. */
     public String write(TableSpec table, PartKind kind, Iterator<Object[]> rows) {
-        return write(table, kind, rows, 0);
+        return write(table, kind, rows, new Omissions(), 0);
     }
 
     /** @param earlierRows of the same upload, which count in its limit and in the numbers of bad rows */
-    String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, int earlierRows) {
-        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, earlierRows);
+    String write(TableSpec table, PartKind kind, Iterator<Object[]> rows, Omissions omissions, int earlierRows) {
+        return write(table.schema(), CompletableFuture.completedFuture(table), kind, rows, omissions, earlierRows);
     }
 
     /**
@@ -43,8 +43,13 @@ public final class PartWriter {
      *
      * @param schema that of the rows: the table's, or an earlier one
      */
-    public String write(Schema schema, CompletableFuture<TableSpec> table, PartKind kind, Iterator<Object[]> rows) {
-        return write(schema, table, kind, rows, 0);
+    public String write(
+            Schema schema,
+            CompletableFuture<TableSpec> table,
+            PartKind kind,
+            Iterator<Object[]> rows,
+            Omissions omissions) {
+        return write(schema, table, kind, rows, omissions, 0);
     }
 
     private String write(
@@ -52,6 +57,7 @@ public final class PartWriter {
             CompletableFuture<TableSpec> table,
             PartKind kind,
             Iterator<Object[]> rows,
+            Omissions omissions,
             int earlierRows) {
         List<Column> columns = kind.columns(schema);
         Placement placement = new Placement(store, scheduler, kind);
@@ -73,7 +79,8 @@ public final class PartWriter {
             // The file trails the sidecar, so that entries are sorted while it is still being encoded.
             DelayedRows forFile = new DelayedRows(file == null ? row -> {} : file::write);
             RowCheck check = new RowCheck(columns);
-            for (int count = earlierRows; rows.hasNext(); count++) {
+            int count = earlierRows;
+            for (; rows.hasNext(); count++) {
                 Object[] row = check.copyOf(rows.next(), countRow(count));
                 feed.add(row, stored);
                 forFile.add(row);
@@ -83,7 +90,7 @@ public final class PartWriter {
             Optional<ParquetSource> data =
                     Optional.ofNullable(file).map(writer -> writer.finish(scheduler.await(location)));
             Optional<byte[]> movable = upload.movable();
-            encoded.complete(new Encoded(data, movable));
+            encoded.complete(new Encoded(data, movable, omissions.takeFirst(count - earlierRows)));
             if (file != null && movable.isEmpty()) {
                 upload.finish();
             }
@@ -103,7 +110,8 @@ public final class PartWriter {
             CompletableFuture<Encoded> encoded) {
         Sidecar alone = Meanings.of(columns, table.indexes()).addTo(builder.finish(scheduler));
         Encoded file = scheduler.await(encoded);
-        Sidecar complete = file.data().map(alone::beside).orElse(alone);
+        Sidecar complete =
+                file.data().map(alone::beside).map(file.omissions()::addTo).orElse(alone);
         byte[] sidecar = complete.encode();
         PartToken token = new PartToken(table.id(), name, complete.dataSize(), sidecar.length);
         if (file.movable().isEmpty()) {

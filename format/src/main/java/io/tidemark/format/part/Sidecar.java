@@ -47,6 +47,12 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
         return new Sidecar(rows, data.size(), data.footerChecksum(), sections, unsorted);
     }
 
+    Sidecar with(long id, byte[] section) {
+        Map<Long, byte[]> all = new LinkedHashMap<>(sections);
+        all.put(id, section);
+        return new Sidecar(rows, dataSize, footerChecksum, all, unsorted);
+    }
+
     byte[] encode() {
         int length = HEADER_BYTES + Long.BYTES * unsorted.size();
         for (byte[] section : sections.values()) {

@@ -4,6 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -11,12 +12,14 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks flat values, and converts them to and from text. Nothing is ever rounded to fit, except to a float. */
 public final class Values {
@@ -223,5 +226,18 @@ public final class Values {
             return text;
         }
         throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
+    }
+
+    /** Equal for equal values, which arrays of bytes are not. */
+    public static @Nullable Object comparable(@Nullable Object value) {
+        if (value instanceof List<?> list) {
+            return list.stream().map(Values::comparable).toList();
+        }
+        if (value instanceof Map<?, ?> map) {
+            Map<@Nullable Object, @Nullable Object> entries = new HashMap<>();
+            map.forEach((key, element) -> entries.put(comparable(key), comparable(element)));
+            return entries;
+        }
+        return value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value;
     }
 }

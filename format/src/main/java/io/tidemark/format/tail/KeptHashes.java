@@ -8,6 +8,7 @@ import io.tidemark.format.part.KeysRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The hashes of the last key sets that a sequencer has read or written for a commit, and its parts that are about to commit. */
 public final class KeptHashes implements FreshHashes {
@@ -36,6 +37,11 @@ public final class KeptHashes implements FreshHashes {
         if (length <= Math.min(MOST_BYTES_EACH, keySet.length) && sections.get(keys) == null) {
             sections.put(keys, Arrays.copyOf(keySet, (int) length));
         }
+    }
+
+    public synchronized Optional<long[]> hashesOf(KeysRef keys) {
+        return Optional.ofNullable(sections.get(keys))
+                .map(section -> KeySetReader.hashes(keys, section, keys.slice().location()));
     }
 
     @Override

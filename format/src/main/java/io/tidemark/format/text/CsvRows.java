@@ -22,20 +22,19 @@ final class CsvRows extends Lookahead<Object[]> {
     private final CsvLines lines;
     private final List<Column> columns;
     private final CsvOptions options;
-    private final LongConsumer built;
+    private final TextReading reading;
     private final int[] positions;
-    private final InputRules rules;
+
     private boolean allQuoted;
 
     CsvRows(InputStream input, List<Column> columns, CsvOptions options, InputRules rules, LongConsumer built) {
-        this.rules = rules;
-        this.built = built;
+        this.reading = new TextReading(rules, built);
         this.lines = new CsvLines(input, options.charset());
         this.columns = columns;
         this.options = options;
         CsvLines.Line header = lines.header();
         this.positions = positionsOf(header, new ColumnNames(columns));
-        rules.requireColumns(columns, column -> Arrays.stream(positions).anyMatch(given -> given == column));
+        rules.checkTextColumns(columns, column -> Arrays.stream(positions).anyMatch(given -> given == column));
         this.allQuoted = header.allQuoted();
     }
 
@@ -68,6 +67,7 @@ final class CsvRows extends Lookahead<Object[]> {
                 throw e.code() == ErrorCode.INVALID ? InputErrors.atLine(line.number(), e.getMessage()) : e;
             }
         }
+        reading.endFile(columns);
         return null;
     }
 
@@ -100,6 +100,7 @@ final class CsvRows extends Lookahead<Object[]> {
                         "Field " + (i + 1) + " holds '" + Values.abbreviate(cell) + "' but has no name in the header");
             }
         }
+        reading.endRow();
         return row;
     }
 
@@ -138,13 +139,14 @@ final class CsvRows extends Lookahead<Object[]> {
             return cell;
         }
         String text = cell.strip();
-        rules.checkSpelling(column, text);
+        reading.enter(column);
+        reading.checkSpelling(column, text);
         // Spreadsheets save with semicolons where the comma is the decimal mark, and there 1.234 is over a thousand.
         if (lines.separator() == ';' && THOUSANDS_OR_FRACTION.matcher(text).matches()) {
             throw ErrorCode.INVALID.error(
                     "In a file with semicolons, '" + text + "' could be thousands or a fraction. Write "
                             + text.replace(".", "") + " or " + text + "0, or save the file with commas.");
         }
-        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text, built);
+        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text, reading);
     }
 }

@@ -3,8 +3,7 @@ package io.tidemark.format.text;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.FileOutline;
-import io.tidemark.format.parquet.footer.FileField;
-import io.tidemark.format.parquet.footer.Meaning;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
@@ -14,10 +13,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table asks of its input beyond the columns' types, where a file could mean two things.
@@ -25,10 +27,18 @@ import java.util.stream.IntStream;
  * @param guessed the columns whose type was taken from a file. Nobody has said that 007 is 7 in them, or that a local time is UTC.
  * @param expectedColumns how many of the first columns a file must have, or 0. Later ones were added under running writers.
  * @param spared the ids of columns that a file may lack all the same
- * @param onLeftOut is told each column that an accepted file lacks
+ * @param wholeStructs whether the expected columns must have all their nested fields too
+ * @param omissions is told what accepted rows leave out
+ * @param pathColumns the ids of the columns that the file's path names
  */
 public record InputRules(
-        String table, Set<String> guessed, int expectedColumns, Set<Integer> spared, Consumer<Column> onLeftOut) {
+        String table,
+        Set<String> guessed,
+        int expectedColumns,
+        Set<Integer> spared,
+        boolean wholeStructs,
+        @Nullable Omissions omissions,
+        Set<Integer> pathColumns) {
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
@@ -39,7 +49,7 @@ public record InputRules(
             + "(?i:_?of_?(year|month|week|day|hour))?(?i:_utc)?");
 
     public InputRules(String table, Set<String> guessed, int expectedColumns) {
-        this(table, guessed, expectedColumns, Set.of(), column -> {});
+        this(table, guessed, expectedColumns, Set.of(), false, null, Set.of());
     }
 
     public static boolean isPadded(String text) {
@@ -50,33 +60,54 @@ public record InputRules(
         return PART_OF_A_TIME.matcher(column).matches();
     }
 
-    /** Whether a wrong guess of this type could change a later file's values. Parquet tells numbers from text by itself. */
-    public static boolean isRisky(Type type, boolean fromText) {
-        return isTime(type)
-                || (fromText && isNumber(type))
-                || (type.nested() && Types.children(type).stream().anyMatch(child -> isRisky(child.type(), false)));
+    /** Whether a wrong guess of this type could change a later file's values. */
+    public static boolean isRisky(Type type) {
+        return isTime(type) || isNumber(type) || Types.children(type).stream().anyMatch(child -> isRisky(child.type()));
     }
 
     public InputRules allowingMissingColumns() {
-        return new InputRules(table, guessed, 0);
+        return new InputRules(table, guessed, 0, spared, false, omissions, pathColumns);
+    }
+
+    /** Requires that many of the first columns, with all their fields. */
+    public InputRules requiring(int columns) {
+        return new InputRules(table, guessed, columns, Set.of(), true, omissions, pathColumns);
     }
 
     public InputRules sparing(Set<Integer> columnIds) {
-        return new InputRules(table, guessed, expectedColumns, columnIds, onLeftOut);
+        return new InputRules(table, guessed, expectedColumns, columnIds, wholeStructs, omissions, pathColumns);
     }
 
-    public InputRules reporting(Consumer<Column> leftOut) {
-        return new InputRules(table, guessed, expectedColumns, spared, leftOut);
+    public InputRules reportingTo(Omissions leftOut) {
+        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, leftOut, pathColumns);
+    }
+
+    public InputRules withPathColumns(Set<Integer> columnIds) {
+        return new InputRules(table, guessed, expectedColumns, spared, wholeStructs, omissions, columnIds);
+    }
+
+    public InputRules after(Omissions.Said said) {
+        return switch (said) {
+            case NOTHING -> this;
+            case REFUSE -> requiring(Integer.MAX_VALUE);
+            case NULL -> allowingMissingColumns();
+        };
     }
 
     /** Throws {@code invalid} if the column's number would not keep what may be a part of this text. */
     public void checkSpelling(Column column, String text) {
-        if (guessed.contains(column.name())
-                && isNumber(column.type())
-                && ((isPadded(text) && !namesPartOfATime(column.name())) || isRounded(column.type(), text))) {
+        List<Column.Step> path = column.path();
+        checkSpelling(path == null ? column.name() : path.get(0).name(), column, text);
+    }
+
+    /** @param field the column itself, or a field inside it */
+    void checkSpelling(String column, Column field, String text) {
+        if (isNumber(field.type())
+                && guessed.contains(column)
+                && ((isPadded(text) && !namesPartOfATime(field.name())) || isRounded(field.type(), text))) {
             throw ErrorCode.INVALID.error("'" + Values.abbreviate(text) + "' would lose its "
                     + (isPadded(text) ? "leading " + text.charAt(0) : "last digits")
-                    + ", and the type " + Types.name(column.type()) + " of '" + column.name()
+                    + ", and the type " + Types.name(field.type()) + " of '" + field.name()
                     + "' may be only a guess from a file. If it is a number, " + declaring(column)
                     + ". Otherwise create the table with the column as string.");
         }
@@ -88,8 +119,30 @@ public record InputRules(
                 && BigDecimal.valueOf(Double.parseDouble(text)).compareTo(new BigDecimal(text)) != 0;
     }
 
-    /** @param given takes a column's position */
-    public void requireColumns(List<Column> columns, IntPredicate given) {
+    /** For text, which takes no values from its path. {@code given} takes a column's position. */
+    void checkTextColumns(List<Column> columns, IntPredicate given) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (!given.test(i) && pathColumns.contains(columns.get(i).id())) {
+                throw ErrorCode.INVALID.error(
+                        "Only its path holds the column '" + columns.get(i).name()
+                                + "', which would be null. Put the column into the file, or write the file as Parquet.");
+            }
+        }
+        requireColumns(columns, given);
+    }
+
+    /** @param lacking gives the fields inside a column that no row has */
+    void requireFields(List<Column> columns, Function<Column, Stream<Column>> lacking) {
+        List<Column> missing = columns.stream()
+                .limit(wholeStructs ? expectedColumns : 0)
+                .flatMap(lacking)
+                .toList();
+        if (!missing.isEmpty()) {
+            throw refuseMissing(table, missing, "so their values would be lost");
+        }
+    }
+
+    private void requireColumns(List<Column> columns, IntPredicate given) {
         int throughLastGiven =
                 IntStream.range(0, columns.size()).filter(given).max().orElse(0);
         int required = expectedColumns == 0 ? 0 : Math.max(expectedColumns, throughLastGiven);
@@ -100,11 +153,12 @@ public record InputRules(
         if (!missing.isEmpty()) {
             throw refuseMissing(table, missing, "so their values would be lost");
         }
-        IntStream.range(0, columns.size())
-                .filter(given.negate())
-                .mapToObj(columns::get)
-                .filter(column -> !spared.contains(column.id()))
-                .forEach(onLeftOut);
+        if (omissions != null) {
+            omissions.addToAllRows(IntStream.range(0, columns.size())
+                    .filter(given.negate())
+                    .mapToObj(columns::get)
+                    .toList());
+        }
     }
 
     public static TidemarkException refuseMissing(String table, List<Column> missing, String danger) {
@@ -116,54 +170,57 @@ public record InputRules(
                 + " or run `tidemark table input " + table + " --missing-columns null` once for all writers.");
     }
 
-    /** @param inPath the ids of the columns that the file's path gives */
-    public void checkParquet(List<Column> columns, FileOutline file, Set<Integer> inPath) {
+    public void checkParquet(List<Column> columns, FileOutline file) {
         requireColumns(
                 columns,
-                i -> inPath.contains(columns.get(i).id())
+                i -> pathColumns.contains(columns.get(i).id())
                         || file.holds(columns.get(i).name()));
-        otherZone(
-                        columns.stream()
-                                .filter(column -> guessed.contains(column.name()))
-                                .toList(),
-                        file)
-                .ifPresent(column -> {
-                    throw ErrorCode.INVALID.error("Its timestamps in '" + column.name()
-                            + "' differ in having a zone from"
-                            + " those of the file that gave the column its type, " + Types.name(column.type())
-                            + ". Write them alike. If the times with no zone are UTC, " + declaring(column) + ".");
-                });
+        requireFields(columns, file::lackingInside);
+        if (omissions != null) {
+            omissions.addToAllRows(columns.stream().flatMap(file::lackingInside).toList());
+        }
+        List<Column> inDoubt = columns.stream()
+                .filter(column -> guessed.contains(column.name()))
+                .toList();
+        timesAsNumbers(inDoubt, file).ifPresent(column -> {
+            throw ErrorCode.INVALID.error("Its timestamps in '" + column.name()
+                    + "' would become nanoseconds, and the file that gave the column its type had plain numbers."
+                    + " Write them alike. If those count nanoseconds too, " + declaring(column.name()) + ".");
+        });
+        otherZone(inDoubt, file).ifPresent(column -> {
+            throw ErrorCode.INVALID.error("Its timestamps in '" + column.name()
+                    + "' differ in having a zone from"
+                    + " those of the file that gave the column its type, " + Types.name(column.type())
+                    + ". Write them alike. If the times with no zone are UTC, " + declaring(column.name()) + ".");
+        });
     }
 
     /** A column whose timestamps have a zone in the table and none in the file, or the other way round. */
     public static Optional<Column> otherZone(List<Column> columns, FileOutline file) {
+        return firstWith(columns, file, (type, stored) -> isTime(type) && isTime(stored) && stored != type);
+    }
+
+    /** A column that has numbers in the table and timestamps in the file. */
+    public static Optional<Column> timesAsNumbers(List<Column> columns, FileOutline file) {
+        return firstWith(columns, file, (type, stored) -> type == Type.Primitive.LONG && isTime(stored));
+    }
+
+    private static Optional<Column> firstWith(List<Column> columns, FileOutline file, BiPredicate<Type, Type> misfit) {
         return columns.stream()
-                .filter(column -> differsInZone(column, file.fields())
+                .filter(column -> file.matches(column)
+                                .anyMatch(match -> match.stored() != null
+                                        && misfit.test(
+                                                match.field().type(),
+                                                match.stored()
+                                                        .firstLeaf()
+                                                        .meaning()
+                                                        .type()))
                         && file.mayHoldValuesOf(column.name().toLowerCase(Locale.ROOT)))
                 .findFirst();
     }
 
-    private static boolean differsInZone(Column column, List<FileField> fields) {
-        return fields.stream()
-                .anyMatch(field -> field.name().equalsIgnoreCase(column.name()) && differsInZone(column.type(), field));
-    }
-
-    private static boolean differsInZone(Type type, FileField field) {
-        if (!type.nested()) {
-            Meaning stored = field.firstLeaf().meaning();
-            return isTime(type) && isTime(stored.type()) && stored.type() != type;
-        }
-        List<Column> inner = Types.children(type);
-        if (type instanceof Type.Struct) {
-            return inner.stream().anyMatch(child -> differsInZone(child, field.children()));
-        }
-        return IntStream.range(0, Math.min(inner.size(), field.children().size()))
-                .anyMatch(
-                        i -> differsInZone(inner.get(i).type(), field.children().get(i)));
-    }
-
-    private String declaring(Column column) {
-        return "say so once with `tidemark table input " + table + " --declare " + column.name() + "`";
+    private String declaring(String column) {
+        return "say so once with `tidemark table input " + table + " --declare " + column + "`";
     }
 
     public static boolean isTime(Type type) {
@@ -171,6 +228,10 @@ public record InputRules(
     }
 
     public static boolean isNumber(Type type) {
-        return type == Type.Primitive.LONG || type == Type.Primitive.DOUBLE || type instanceof Type.Decimal;
+        return type == Type.Primitive.LONG
+                || type == Type.Primitive.INT
+                || type == Type.Primitive.DOUBLE
+                || type == Type.Primitive.FLOAT
+                || type instanceof Type.Decimal;
     }
 }

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Column;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -14,8 +13,7 @@ public final class JsonRowReader implements JsonLines.Item<Object[]> {
     private final List<Column> columns;
     private final ColumnNames names;
     private final InputRules rules;
-    private final LongConsumer built;
-    private final BitSet inAnyRow = new BitSet();
+    private final TextReading reading;
 
     public JsonRowReader(List<Column> columns) {
         this(columns, InputRules.NONE, JsonValues.UNMETERED);
@@ -23,7 +21,7 @@ public final class JsonRowReader implements JsonLines.Item<Object[]> {
 
     JsonRowReader(List<Column> columns, InputRules rules, LongConsumer built) {
         this.rules = rules;
-        this.built = built;
+        this.reading = new TextReading(rules, built);
         this.columns = columns;
         this.names = new ColumnNames(columns);
     }
@@ -34,19 +32,17 @@ public final class JsonRowReader implements JsonLines.Item<Object[]> {
         if (json.currentToken() != JsonToken.START_OBJECT) {
             throw ErrorCode.INVALID.error("A row must be a JSON object, but this is " + JsonValues.describe(json));
         }
-        return JsonValues.readObject(columns, names, json, built, (position, text) -> {
-            inAnyRow.set(position);
-            if (text != null) {
-                rules.checkSpelling(columns.get(position), text);
-            }
-        });
+        Object[] row = JsonValues.readObject(columns, names, json, reading, reading::enter);
+        reading.endRow();
+        return row;
     }
 
     /** A row may leave out its nulls, so only a column that no row names is missing. */
     @Override
     public void finish() {
-        if (!inAnyRow.isEmpty()) {
-            rules.requireColumns(columns, inAnyRow::get);
+        if (columns.stream().anyMatch(reading::wasNamed)) {
+            rules.checkTextColumns(columns, position -> reading.wasNamed(columns.get(position)));
+            reading.endFile(columns);
         }
     }
 }

@@ -18,9 +18,12 @@ import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +49,7 @@ public final class JsonValues {
     public static @Nullable Object parse(Type type, JsonNode json) {
         try (JsonParser parser = json.traverse()) {
             parser.nextToken();
-            return read(type, parser, UNMETERED);
+            return read(type, parser, new TextReading(InputRules.NONE, UNMETERED));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -61,30 +64,29 @@ public final class JsonValues {
         }
     }
 
-    /** Reads the value at the parser's current token. {@code built} is told the bytes of each list, map and struct. */
-    private static @Nullable Object read(Type type, JsonParser json, LongConsumer built) throws IOException {
+    /** Reads the value at the parser's current token.  */
+    private static @Nullable Object read(Type type, JsonParser json, TextReading reading) throws IOException {
         JsonToken token = json.currentToken();
         if (token == JsonToken.VALUE_NULL) {
             return null;
         }
         if (type instanceof Type.ListOf list && token == JsonToken.START_ARRAY) {
-            built.accept(LIST_BYTES);
+            reading.charge(LIST_BYTES);
             List<@Nullable Object> elements = new ArrayList<>();
             while (json.nextToken() != JsonToken.END_ARRAY) {
-                elements.add(readField(list.element(), json, built));
+                elements.add(readField(list.element(), json, reading));
             }
             return elements;
         }
         if (type instanceof Type.MapOf map
                 && token == (map.key().type().nested() ? JsonToken.START_ARRAY : JsonToken.START_OBJECT)) {
-            built.accept(MAP_BYTES);
-            return readMap(map, json, built);
+            reading.charge(MAP_BYTES);
+            return readMap(map, json, reading);
         }
         if (type instanceof Type.Struct struct && token == JsonToken.START_OBJECT) {
             // It has every field, however few the text gives.
-            built.accept(MAP_BYTES + (long) FIELD_BYTES * struct.fields().size());
-            Object[] values =
-                    readObject(struct.fields(), new ColumnNames(struct.fields()), json, built, (position, text) -> {});
+            reading.charge(MAP_BYTES + (long) FIELD_BYTES * struct.fields().size());
+            Object[] values = readObject(struct.fields(), new ColumnNames(struct.fields()), json, reading, field -> {});
             Map<String, @Nullable Object> fields = new LinkedHashMap<>();
             for (int i = 0; i < values.length; i++) {
                 fields.put(struct.fields().get(i).name(), values[i]);
@@ -97,7 +99,7 @@ public final class JsonValues {
     private static String flatText(Type type, JsonParser json) throws IOException {
         JsonToken token = json.currentToken();
         if ((token == JsonToken.VALUE_STRING && !type.nested())
-                || (token.isNumeric() && isNumber(type))
+                || (token.isNumeric() && InputRules.isNumber(type))
                 || (token.isBoolean() && type == Type.Primitive.BOOLEAN)) {
             return json.getText();
         }
@@ -151,14 +153,14 @@ public final class JsonValues {
         return text.toString();
     }
 
-    static @Nullable Object parseCell(Type type, String text, LongConsumer built) {
+    static @Nullable Object parseCell(Type type, String text, TextReading reading) {
         if (!type.nested()) {
             return parseFlat(type, text);
         }
         String invalid = "Invalid " + Types.name(type) + " '" + Values.abbreviate(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
             json.nextToken();
-            Object value = read(type, json, built);
+            Object value = read(type, json, reading);
             if (json.nextToken() != null) {
                 throw ErrorCode.INVALID.error(invalid);
             }
@@ -168,25 +170,20 @@ public final class JsonValues {
         }
     }
 
-    /** Sees each field of an object before it is read. */
-    interface FieldCheck {
-        /** @param text null unless it is a number in quotes */
-        void check(int position, @Nullable String text);
-    }
-
+    /** @param entering is told each field before its value is read */
     static Object[] readObject(
-            List<Column> columns, ColumnNames names, JsonParser json, LongConsumer built, FieldCheck check)
+            List<Column> columns, ColumnNames names, JsonParser json, TextReading reading, Consumer<Column> entering)
             throws IOException {
         Object[] values = new Object[columns.size()];
         BitSet seen = new BitSet(values.length);
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             int position = names.claim(name, seen);
-            boolean quotedNumber = json.nextToken() == JsonToken.VALUE_STRING
-                    && isNumber(columns.get(position).type());
-            check.check(position, quotedNumber ? json.getText() : null);
-            values[position] = readField(columns.get(position), json, built);
+            json.nextToken();
+            entering.accept(columns.get(position));
+            values[position] = readField(columns.get(position), json, reading);
         }
         names.requireAll(seen);
+        reading.endObject(columns, seen);
         return values;
     }
 
@@ -199,9 +196,12 @@ public final class JsonValues {
         };
     }
 
-    private static @Nullable Object readField(Column column, JsonParser json, LongConsumer built) throws IOException {
+    private static @Nullable Object readField(Column column, JsonParser json, TextReading reading) throws IOException {
         try {
-            Object value = read(column.type(), json, built);
+            if (InputRules.isNumber(column.type()) && json.currentToken().isScalarValue()) {
+                reading.checkSpelling(column, json.getText().strip());
+            }
+            Object value = read(column.type(), json, reading);
             if (value == null && column.required()) {
                 throw ErrorCode.INVALID.error("A value is required");
             }
@@ -211,8 +211,9 @@ public final class JsonValues {
         }
     }
 
-    private static Map<?, ?> readMap(Type.MapOf map, JsonParser json, LongConsumer built) throws IOException {
+    private static Map<?, ?> readMap(Type.MapOf map, JsonParser json, TextReading reading) throws IOException {
         Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+        Set<@Nullable Object> keys = new HashSet<>();
         boolean pairs = map.key().type().nested();
         while (!json.nextToken().isStructEnd()) {
             if (pairs
@@ -220,14 +221,18 @@ public final class JsonValues {
                             || json.nextToken().isStructEnd())) {
                 throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
             }
+            if (!pairs) {
+                reading.checkSpelling(map.key(), json.currentName().strip());
+            }
             Object key = pairs
-                    ? readField(map.key(), json, built)
+                    ? readField(map.key(), json, reading)
                     : Values.parse(map.key().type(), json.currentName());
-            if (entries.containsKey(key)) {
-                throw ErrorCode.INVALID.error("Invalid map: the key '" + key + "' is given twice");
+            if (!keys.add(Values.comparable(key))) {
+                throw ErrorCode.INVALID.error("Invalid map: the key '"
+                        + (key instanceof byte[] ? json.currentName() : key) + "' is given twice");
             }
             json.nextToken();
-            entries.put(key, readField(map.value(), json, built));
+            entries.put(key, readField(map.value(), json, reading));
             if (pairs && json.nextToken() != JsonToken.END_ARRAY) {
                 throw ErrorCode.INVALID.error("Invalid map entry: write it as [key, value]");
             }
@@ -259,13 +264,5 @@ public final class JsonValues {
     private static Object parseFlat(Type type, String text) {
         boolean whole = type == Type.Primitive.LONG || type == Type.Primitive.INT;
         return Values.parse(type, whole && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
-    }
-
-    private static boolean isNumber(Type type) {
-        return type == Type.Primitive.LONG
-                || type == Type.Primitive.INT
-                || type == Type.Primitive.DOUBLE
-                || type == Type.Primitive.FLOAT
-                || type instanceof Type.Decimal;
     }
 }

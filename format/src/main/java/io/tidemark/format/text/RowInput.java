@@ -12,6 +12,7 @@ import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.TimesOfDay;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.MemoryStore;
@@ -24,9 +25,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,16 +82,35 @@ public final class RowInput {
 
     /** Reads a stored Parquet file a page at a time. */
     public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns) {
-        return readParquet(store, location, columns, new HeapRoom("the decoded pages of the Parquet file"));
+        return readParquet(store, location, columns, (FileOutline outline) -> Binding.BY_NAME);
+    }
+
+    /** The same for a file whose path gives some of its values. */
+    public Iterator<Object[]> readParquet(
+            ObjectStore store, String location, List<Column> columns, Function<FileOutline, Binding> bind) {
+        return readParquet(store, location, columns, bind, new HeapRoom("the decoded pages of the Parquet file"));
     }
 
     public Iterator<Object[]> readParquet(ObjectStore store, String location, List<Column> columns, Allowance memory) {
+        return readParquet(store, location, columns, outline -> Binding.BY_NAME, memory);
+    }
+
+    private Iterator<Object[]> readParquet(
+            ObjectStore store,
+            String location,
+            List<Column> columns,
+            Function<FileOutline, Binding> bind,
+            Allowance memory) {
         ParquetFiles files = new ParquetFiles(store, scheduler, new ReadCache(scheduler, FOOTER_CACHE_BYTES));
-        Iterator<Object[]> rows = blamingInput(() -> files.open(
-                        files.inspectValues(location, new Schema(columns, List.of()), fields -> Binding.BY_NAME))
-                .rows(columns, memory));
-        FileOutline outline = blamingInput(() -> files.outlineOf(location));
-        rules.checkParquet(columns, outline, Set.of());
+        Schema schema = new Schema(columns, List.of());
+        Omissions omissions = Objects.requireNonNullElseGet(rules.omissions(), Omissions::new);
+        FileOutline outline = blamingInput(() -> files.outlineOf(location, Omissions.NOTE, omissions::addNote));
+        Binding binding = bind.apply(outline);
+        binding.constants().forEach((id, text) -> rules.checkSpelling(schema.column(id), text));
+        Iterator<Object[]> rows =
+                blamingInput(() -> files.open(files.inspectValues(location, schema, fields -> binding))
+                        .rows(columns, memory));
+        rules.checkParquet(columns, outline);
         Map<String, String> units = unitsIn(outline);
         if (!units.isEmpty()) {
             onDurations.accept(units);

@@ -138,7 +138,7 @@ class PartTest {
                     return new Object[] {"P", id};
                 })
                 .iterator();
-        String token = writer.write(SCHEMA, spec, PartKind.ROWS, rows);
+        String token = writer.write(SCHEMA, spec, PartKind.ROWS, rows, new Omissions());
 
         assertThat(PartToken.parse(token).name().basis()).isEqualTo(7);
         assertThat(positions(load(TABLE, token), BY_ID, 0L)).containsExactly(0);
@@ -152,7 +152,11 @@ class PartTest {
         Part part = load(
                 table,
                 writer.write(
-                        SCHEMA, CompletableFuture.completedFuture(table), PartKind.ROWS, rows(new Object[] {"P", 1L})));
+                        SCHEMA,
+                        CompletableFuture.completedFuture(table),
+                        PartKind.ROWS,
+                        rows(new Object[] {"P", 1L}),
+                        new Omissions()));
 
         assertThat(positions(part, byDepot, null)).containsExactly(0);
     }

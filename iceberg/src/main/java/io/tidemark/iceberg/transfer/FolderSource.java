@@ -3,14 +3,14 @@ package io.tidemark.iceberg.transfer;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.engine.columns.PartitionFolder;
+import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.FooterSteps;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.NewPartitions;
-import io.tidemark.engine.imports.PartitionFolder;
 import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.engine.imports.PathSpellings;
-import io.tidemark.engine.imports.PathValues;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.footer.FileField;
@@ -72,7 +72,7 @@ final class FolderSource {
         DurationUnits units = new DurationUnits(schema);
         files.forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
         List<Column> guessed = schema.columns().stream()
-                .filter(column -> InputRules.isRisky(column.type(), false))
+                .filter(column -> InputRules.isRisky(column.type()))
                 .toList();
         requireOneKindOfTime(guessed, files);
         Map<String, String> properties = new HashMap<>(units.added());
@@ -90,7 +90,14 @@ final class FolderSource {
     }
 
     private static void requireOneKindOfTime(List<Column> columns, List<Found> files) {
-        for (Found file : files) {
+        Set<FileOutline> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Found file : files.stream().filter(one -> seen.add(one.outline)).toList()) {
+            InputRules.timesAsNumbers(columns, file.outline).ifPresent(column -> {
+                throw file.path.refuse(
+                        "it has timestamps in '" + column.name() + "', and other files have plain numbers."
+                                + " Write them alike. If the numbers count nanoseconds, create the table first, with that"
+                                + " column as long, and import into it.");
+            });
             InputRules.otherZone(columns, file.outline).ifPresent(column -> {
                 throw file.path.refuse("its timestamps in '" + column.name() + "' differ in having a zone from those of"
                         + " other files. Write them alike. If the times with no zone are UTC, create the table first,"

@@ -11,7 +11,7 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.engine.imports.ReplacedValues;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.iceberg.metadata.Description;

@@ -4,7 +4,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.AlterTable;
-import io.tidemark.engine.imports.ReplacedValues;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.schema.Column;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
@@ -66,7 +66,7 @@ record InputRoutes(Server server) {
                 .map(names -> names.stream().map(table.schema()::column).toList());
     }
 
-    private static boolean areRefused(String missingColumns) {
+    static boolean areRefused(String missingColumns) {
         return switch (missingColumns) {
             case "refuse" -> true;
             case "null" -> false;

@@ -6,6 +6,7 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Lookahead;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.InputProperties;
+import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartWriter;
@@ -19,13 +20,13 @@ import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,15 +38,16 @@ final class PartUpload implements Allowance {
     private static final long MOST_PART_BYTES = 256 << 20;
     private static final long STEP_BYTES = 1 << 20;
 
-    private static final Pattern MISSING_ARE_NULL = Pattern.compile("(?i);\\s*missing-columns=\"?null\\b");
+    private static final Pattern MISSING_COLUMNS = Pattern.compile("(?i);\\s*missing-columns\\s*=\\s*\"?([^\";,\\s]*)");
 
     private final Exchange exchange;
     private final long poolBytes;
-    private final Set<Column> leftOut = new HashSet<>();
+    private final Omissions omissions;
     private long takenBytes;
 
     PartUpload(Exchange exchange) {
         this.exchange = exchange;
+        this.omissions = new Omissions(saidIn(exchange.header("Content-Type").orElse("")));
         this.poolBytes = exchange.sizeOf(HeapAccount.PARTS);
     }
 
@@ -64,13 +66,11 @@ final class PartUpload implements Allowance {
         };
         RowInput input = new RowInput(
                 node.scheduler(),
-                MISSING_ARE_NULL.matcher(contentType).find()
-                        ? rules.allowingMissingColumns()
-                        : rules.reporting(leftOut::add),
+                (state.schema().keyed() ? rules.reportingTo(omissions) : rules).after(omissions.said()),
                 onDurations);
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
-                        .write(new PartWriter(node.store(), node.scheduler()));
+                        .write(new PartWriter(node.store(), node.scheduler()), omissions);
         if (format == MediaType.PARQUET) {
             return spool.hold(
                     exchange.body(),
@@ -80,9 +80,19 @@ final class PartUpload implements Allowance {
         return write.apply(input.readText(format, exchange.body(), columns, CsvOptions.ofHeader(contentType), this));
     }
 
-    /** The columns that the written upload lacked, unless it said that they are null. */
-    Set<Column> leftOut() {
-        return leftOut;
+    /** Whether a row of the written upload left a field out. */
+    boolean isSparse() {
+        return !omissions.fields().isEmpty();
+    }
+
+    private static Omissions.Said saidIn(String contentType) {
+        Matcher parameter = MISSING_COLUMNS.matcher(contentType);
+        if (!parameter.find()) {
+            return Omissions.Said.NOTHING;
+        }
+        return InputRoutes.areRefused(parameter.group(1).toLowerCase(Locale.ROOT))
+                ? Omissions.Said.REFUSE
+                : Omissions.Said.NULL;
     }
 
     private static Iterator<Object[]> readableByAll(TableState table, Iterator<Object[]> rows) {

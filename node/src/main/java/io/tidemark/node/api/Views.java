@@ -59,6 +59,7 @@ record Views(Server server, boolean hasWorkers) {
         view.put(
                 "expected_columns",
                 InputProperties.expectedColumns(table.header()).orElse(null));
+        view.put("refuses_missing_columns", InputProperties.isStrict(table));
         if (table.following() instanceof Following following) {
             view.set(
                     "follows", FollowRoutes.view(following, server.source(table).lag()));

@@ -9,10 +9,10 @@ import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.NewPartitions;
-import io.tidemark.engine.imports.ReplacedValues;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.TableSpec;
@@ -89,7 +89,10 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         }
         PartUpload upload = new PartUpload(exchange);
         String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units), kind);
-        new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), upload.leftOut());
+        if (upload.isSparse()) {
+            // The commit decides. This tells the writer early, and stands in for a sequencer of an earlier release.
+            new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
+        }
         return part;
     }
 

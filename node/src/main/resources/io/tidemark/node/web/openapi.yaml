@@ -1067,6 +1067,7 @@ components:
         unsettled_keys: {$ref: "#/components/schemas/Long", description: "The keys of commits that are not settled yet"}
         guessed_columns: {type: array, items: {type: string}, description: "Those whose types were or may have been taken from a file, and not declared since"}
         expected_columns: {type: [integer, "null"], description: "How many of the first columns a file must have. Null if that was never set."}
+        refuses_missing_columns: {type: boolean, description: "The owner requires those columns of all input, also while the table is empty."}
         unchecked_keys: {type: boolean, description: "Whether rows may share a record key. Iceberg clients are then told of no key."}
         follows:
           type: object

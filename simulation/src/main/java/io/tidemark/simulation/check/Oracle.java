@@ -8,6 +8,7 @@ import io.tidemark.engine.plan.FileStatistics;
 import io.tidemark.engine.verify.Verification;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.TableModel;
 import io.tidemark.simulation.model.Write;
@@ -223,8 +224,26 @@ public final class Oracle implements StoreWatcher {
                         () -> "Request " + write.requestId() + " expired too early: " + error.getMessage());
                 world.reach(committed ? RarePath.COMMITTED_REQUEST_EXPIRED : RarePath.COMMIT_EXPIRED);
             }
+            case INVALID -> {
+                if (!refusesToWipe(error)) {
+                    throw error;
+                }
+                // A rival counts from when it is queued, though it may never commit.
+                List<List<@Nullable Object>> sent = writes.values().stream()
+                        .flatMap(other -> other.cargo().stream())
+                        .filter(cargo -> cargo.kind() != Cargo.Kind.DELETES)
+                        .flatMap(cargo -> cargo.rows().stream())
+                        .toList();
+                Violation.unless(
+                        model.wipes(write, sent),
+                        () -> "Request " + write.requestId() + " would wipe nothing: " + error.getMessage());
+            }
             default -> throw error;
         }
+    }
+
+    public static boolean refusesToWipe(TidemarkException error) {
+        return error.code() == ErrorCode.INVALID && error.getMessage().contains("lacks the columns");
     }
 
     public static void checkVerification(TableModel model, String index, Verification found) {

@@ -343,6 +343,7 @@ public final class Client {
     }
 
     private static Cargo cargo(String name, Cargo.Kind kind, List<Object[]> rows, long basis) {
-        return new Cargo(name, kind, rows.stream().map(Cells::row).toList(), basis);
+        return new Cargo(
+                name, kind, rows.stream().map(Cells::row).toList(), rows.isEmpty() ? 0 : rows.getFirst().length, basis);
     }
 }

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the part's token, or the file's URI
  * @param rows for deletes, the keys
+ * @param columns how many its writer gave
  * @param basis no instant that a writer or a server can have seen for it is earlier
  */
-public record Cargo(String name, Kind kind, List<List<@Nullable Object>> rows, long basis) {
+public record Cargo(String name, Kind kind, List<List<@Nullable Object>> rows, int columns, long basis) {
     public enum Kind {
         ROWS,
         DELETES,

@@ -57,7 +57,27 @@ public final class TableModel {
                 everWritten.add(row);
             }
         }
+        Violation.unless(
+                !wipes(write, rowsAt(instant - 1)),
+                () -> "Request " + write.requestId() + " wiped a value in a column that it lacks, at " + instant);
         rowsByInstant.put(instant, rows);
+    }
+
+    /** Whether the write, whose rows all have the same columns, replaces one of these that has a value in another. */
+    public boolean wipes(Write write, List<List<@Nullable Object>> earlier) {
+        List<List<@Nullable Object>> replaced = new ArrayList<>(keyPositions.isEmpty() ? List.of() : earlier);
+        for (Cargo cargo : write.cargo()) {
+            if (cargo.kind() == Cargo.Kind.DELETES) {
+                cargo.rows().forEach(key -> remove(replaced, key));
+            }
+        }
+        return write.cargo().stream()
+                .filter(cargo -> cargo.kind() != Cargo.Kind.DELETES)
+                .anyMatch(cargo -> replaced.stream()
+                        .filter(old -> old.stream().skip(cargo.columns()).anyMatch(Objects::nonNull))
+                        .anyMatch(old -> cargo.rows().stream()
+                                .anyMatch(row ->
+                                        Cells.equal(Cells.pick(row, keyPositions), Cells.pick(old, keyPositions)))));
     }
 
     /** Only the very rows that matched at the earlier instant go, and no later version of them. */

@@ -290,6 +290,7 @@ final class Mutations {
                     FollowMutations.ALL,
                     PlanMutations.ALL,
                     TermMutations.ALL,
+                    WipeMutations.ALL,
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     StoreMutations.ALL,

@@ -7,6 +7,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.model.Write;
@@ -109,7 +110,7 @@ final class Writer {
                 client.process().sleep(RETRY_PAUSE);
             }
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.REFUSED && e.code() != ErrorCode.EXPIRED) {
+            if (e.code() != ErrorCode.REFUSED && e.code() != ErrorCode.EXPIRED && !Oracle.refusesToWipe(e)) {
                 throw e;
             }
         }

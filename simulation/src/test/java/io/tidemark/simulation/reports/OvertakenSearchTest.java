@@ -7,14 +7,20 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.DropIndex;
-import io.tidemark.engine.imports.ReplacedValues;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +54,23 @@ class OvertakenSearchTest {
         });
     }
 
+    @Test
+    void byACommitThatBringsAValue() {
+        Story.tell(TAGGED, story -> {
+            Cargo narrow = story.upload(story.spec(), row(1, "old"));
+            story.client.execute(new AddColumn(new ColumnDefinition("grams", "long", false)));
+            String searched = story.fileOf(story.write(row(2, "other", 5L)));
+            Hold read = story.hold(
+                    call -> call.from().startsWith("server") && call.subject().equals(searched));
+            CompletableFuture<TidemarkException> failure = story.meanwhile(writer ->
+                    catchThrowableOfType(TidemarkException.class, () -> writer.commit(story.request(narrow))));
+            story.reach(read);
+            story.write(row(1, "new", 7L));
+            read.release();
+            assertThat(story.outcomeOf(failure)).hasMessageContaining("[grams]");
+        });
+    }
+
     private static ErrorCode search(Client writer, TableState table) {
         ParquetSource input = table.retainedFiles().toList().getLast().source();
         return writer.ask(
@@ -55,7 +78,8 @@ class OvertakenSearchTest {
                 (server, _) -> catchThrowableOfType(
                                 TidemarkException.class,
                                 () -> new ReplacedValues(table, server.reader(table))
-                                        .requireNoneLostByFiles(List.of(input), _ -> List.of(TAGGED.column("tag"))))
+                                        .requireNoneLostBy(List.of(OfferedPart.lacking(
+                                                new Part(input, null, Map.of()), List.of(TAGGED.column("tag"))))))
                         .code());
     }
 }

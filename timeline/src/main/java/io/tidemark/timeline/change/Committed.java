@@ -75,7 +75,8 @@ public record Committed(
                         parts,
                         firstImport,
                         vectors,
-                        new SnapshotTerms(id, terms.summary(), terms.unchangedSince(), terms.writer()),
+                        new SnapshotTerms(
+                                id, terms.summary(), terms.unchangedSince(), terms.writer(), terms.properties()),
                         registers,
                         filesJudgedAt,
                         staged);
@@ -168,6 +169,9 @@ public record Committed(
     @Override
     public void apply(Draft draft) {
         draft.ledger = draft.ledger.plus(claim, draft.instant);
+        if (terms.properties() instanceof PropertyChanges changes) {
+            draft.header = draft.header.withProperties(draft.header.properties().plusAll(changes.set()));
+        }
 
         if (carriesKeys(draft.header)) {
             draft.tail = draft.tail.plus(new TailCommit(

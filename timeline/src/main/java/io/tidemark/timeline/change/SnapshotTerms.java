@@ -1,6 +1,8 @@
 package io.tidemark.timeline.change;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Writers;
@@ -8,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an Iceberg client asks of its commit.
+ * What a commit asks of the table beyond its rows. Most of it comes from Iceberg clients.
  *
  * @param id the snapshot's id, or 0 for the commit's instant
  * @param unchangedSince if set, the commit is refused when another came after this instant
@@ -18,7 +20,8 @@ public record SnapshotTerms(
         long id,
         Map<String, String> summary,
         @Nullable Long unchangedSince,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer,
+        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties) {
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
 
     /** @param seen the instant that the writer began from. A later commit of the same writer refuses this one. */
@@ -28,7 +31,18 @@ public record SnapshotTerms(
         this(id, summary, unchangedSince, null);
     }
 
+    public SnapshotTerms(long id, Map<String, String> summary, @Nullable Long unchangedSince, @Nullable Writer writer) {
+        this(id, summary, unchangedSince, writer, null);
+    }
+
+    public SnapshotTerms with(PropertyChanges changes) {
+        return new SnapshotTerms(id, summary, unchangedSince, writer, changes);
+    }
+
     void check(TableState state) {
+        if (properties != null && !properties.fit(state.header())) {
+            throw ErrorCode.UNAVAILABLE.error("The table's properties changed meanwhile. Repeat the request.");
+        }
         if (unchangedSince != null && !state.snapshots().isEmpty()) {
             long lastWrite = state.snapshots().lastEntry().getValue().lastWrite();
             Checks.require(lastWrite <= unchangedSince, "Another commit came first, at instant " + lastWrite);

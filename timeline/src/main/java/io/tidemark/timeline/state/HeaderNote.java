@@ -30,6 +30,9 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** For a table with no note of those, how many it had before the first was added under level 4. */
     public static final HeaderNote<Integer> EARLIER_COLUMNS = count("tidemark.earlier-columns");
 
+    /** For each added column, its id and that of the first file that can have it, as in {@code 4:17,5:230}. */
+    public static final HeaderNote<String> FIRST_FILES_OF_COLUMNS = text("tidemark.first-files-of-columns");
+
     public static final HeaderNote<Boolean> EXPECTS_COLUMNS_OF_PROGRAMS = flag("tidemark.expects-columns-of-programs");
     /** The levels of folders above its files that a table has no column for, apart by slashes. */
     public static final HeaderNote<String> PASSED_LEVELS = text("tidemark.passed-levels");
@@ -45,6 +48,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             GUESSED_COLUMNS,
             EXPECTED_COLUMNS,
             EARLIER_COLUMNS,
+            FIRST_FILES_OF_COLUMNS,
             EXPECTS_COLUMNS_OF_PROGRAMS,
             PASSED_LEVELS,
             KEEP_FILES,

@@ -82,7 +82,7 @@ final class HostedTable implements TableSource {
                 changes -> reader().expect(changes),
                 () -> takeovers().sequencerIsSilent());
         this.timeline = end.timeline();
-        this.takeovers = new TakeoverPolicy(host, end, () -> watch().hasName());
+        this.takeovers = new TakeoverPolicy(host, end, () -> watch().hasName(), this::reader);
         this.usage = new Usage(scheduler);
         this.wakeRequest = new WakeRequest(host, id, () -> host.lifetime().attempt("Waking table " + id, this::follow));
         this.watch = new TableWatch(host, tables, end, takeovers, wakeRequest);

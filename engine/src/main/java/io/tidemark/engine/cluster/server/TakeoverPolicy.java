@@ -8,6 +8,7 @@ import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Sequencer;
@@ -22,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ final class TakeoverPolicy {
     private final LogEnd logEnd;
     private final Timeline timeline;
     private final BooleanSupplier hasName;
+    private final Supplier<TableReader> reader;
 
     /** An instant that the sequencer has named and this server has yet to reach, or zero. */
     private final AtomicLong toReach = new AtomicLong();
@@ -79,8 +82,9 @@ final class TakeoverPolicy {
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
     private int unansweredTakeovers;
 
-    TakeoverPolicy(Host host, LogEnd logEnd, BooleanSupplier hasName) {
+    TakeoverPolicy(Host host, LogEnd logEnd, BooleanSupplier hasName, Supplier<TableReader> reader) {
         this.hasName = hasName;
+        this.reader = reader;
         this.host = host;
         this.logEnd = logEnd;
         this.grewNanos = host.node().scheduler().nanoTime();
@@ -311,7 +315,8 @@ final class TakeoverPolicy {
                 host.hashes(),
                 host.entries(),
                 host.fileRoom(),
-                hasName);
+                hasName,
+                reader);
         LOG.info("Sequencing table {} from instant {}", end.state().name(), ownEpoch);
         if (!host.lifetime().alive()) {
             resign();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
@@ -47,7 +48,11 @@ public record Footer(
                 throw new IllegalArgumentException("its row groups do not add up to its row count");
             }
             return new Footer(
-                    schema, groups, rows, new LegacyCalendar(metadata).safeFrom(schema.leaves()), geoNoteOf(metadata));
+                    schema,
+                    groups,
+                    rows,
+                    new LegacyCalendar(metadata).safeFrom(schema.leaves()),
+                    noteOf(metadata, GEO_NOTE).orElse(null));
         } catch (RuntimeException e) {
             throw new DamagedObjectException(
                     trailer.location(), "its Parquet footer is unusable: " + e.getMessage(), e);
@@ -70,12 +75,11 @@ public record Footer(
                 + (geoNote == null ? 0 : geoNote.length());
     }
 
-    private static @Nullable String geoNoteOf(FileMetaData metadata) {
+    public static Optional<String> noteOf(FileMetaData metadata, String name) {
         return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
-                .filter(note -> note.getKey().equals(GEO_NOTE) && note.isSetValue())
+                .filter(note -> note.getKey().equals(name) && note.isSetValue())
                 .map(KeyValue::getValue)
-                .findFirst()
-                .orElse(null);
+                .findFirst();
     }
 
     private static Group group(RowGroup group, int firstRow, List<Leaf> leaves, long dataEnd) {

@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -24,7 +24,7 @@ public final class PartitionFolder {
     }
 
     /** @param inUri whether the name is percent-encoded once more than its writer made it */
-    static Optional<PartitionFolder> of(String name, boolean inUri) {
+    public static Optional<PartitionFolder> of(String name, boolean inUri) {
         if (!name.contains("=") && !name.contains("%")) {
             return Optional.empty();
         }

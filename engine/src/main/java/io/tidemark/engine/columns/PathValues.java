@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What the {@code name=value} folders in a file's path say.
@@ -42,7 +44,12 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
         return schema.columns().stream().anyMatch(this::names);
     }
 
-    boolean names(Column column) {
+    /** The ids of the columns that it names. */
+    public Set<Integer> columnsIn(Schema schema) {
+        return schema.columns().stream().filter(this::names).map(Column::id).collect(Collectors.toSet());
+    }
+
+    public boolean names(Column column) {
         return partitionOf(column).isPresent();
     }
 

@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,204 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.lookup.Answer;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.part.PartLoader;
+import io.tidemark.format.part.PartSeries;
+import io.tidemark.format.part.PartToken;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.text.InputRules;
+import io.tidemark.timeline.change.ColumnAdded;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Index;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Refuses rows that leave out a field in which a row that they replace has a value. Whole rows cost no read. */
+public record ReplacedValues(TableState table, TableReader reader) {
+    /** From this level on, every sequencer has a {@link WipeGuard}. */
+    private static final int LEVEL_OF_THE_GUARD = 5;
+
+    private static final long KEY_BYTES_PER_LOOKUP = 4 << 20;
+    private static final int BYTES_PER_KEY = 100;
+    private static final int MOST_SCANNED_FILES = 10_000;
+    private static final long MOST_SCANNED_ROWS = 100_000_000;
+    private static final int PARALLEL_FOOTERS = 32;
+    private static final int PARALLEL_SCANS = 8;
+
+    /** @param leftOut columns that their input lacked, beyond those that the parts note themselves */
+    public void requireNoneLostByParts(List<String> tokens, Collection<Column> leftOut) {
+        Storage node = reader.context();
+        PartLoader loader = new PartLoader(node.store(), node.scheduler(), node.parquet());
+        List<OfferedPart> parts = PartSeries.split(tokens).stream()
+                .map(token -> loader.loadOffer(table.spec(), PartToken.parse(token)))
+                .toList();
+        parts.forEach(part -> part.omissions().addToAllRows(leftOut));
+        requireNoneLostBy(parts);
+    }
+
+    /** Stands in for a sequencer of an earlier release. Files that are only named may lack any column. */
+    public void requireNoneLostByAddedFiles(List<ParquetSource> files) {
+        if (table.header().level() < LEVEL_OF_THE_GUARD
+                && table.schema().keyed()
+                && table.files().live().rows() > 0) {
+            Storage node = reader.context();
+            requireNoneLostBy(node.scheduler()
+                    .map(
+                            files.stream().filter(ParquetSource::outsideStore).toList(),
+                            PARALLEL_FOOTERS,
+                            file -> OfferedPart.lacking(
+                                    new Part(file, null, Map.of()),
+                                    node.parquet()
+                                            .open(file)
+                                            .lacking(table.schema().columns()))));
+        }
+    }
+
+    public void requireNoneLostBy(List<OfferedPart> parts) {
+        if (OpenFields.sparseRows(table.header(), parts) > 0) {
+            var unused = withOpenFields(reader.context(), table.header(), parts, open -> {
+                search(open);
+                return open;
+            });
+        }
+    }
+
+    static <T> T withOpenFields(Storage node, TableHeader table, List<OfferedPart> parts, Function<OpenFields, T> use) {
+        return HeapGate.during(
+                node.scheduler(),
+                OpenFields.BYTES_PER_ROW * OpenFields.sparseRows(table, parts),
+                "the keys of rows that lack columns",
+                () -> use.apply(new OpenFields(node, table, parts)));
+    }
+
+    void search(OpenFields open) {
+        if (open.columns().isEmpty() || table.files().live().rows() == 0) {
+            return;
+        }
+        try {
+            table.indexes().values().stream()
+                    .filter(one -> one.ready() && one.spec().terms().identifyRowsOf(table.schema()))
+                    .findFirst()
+                    .ifPresentOrElse(index -> lookUp(index, open), () -> scan(open));
+        } catch (TidemarkException e) {
+            // From a write, these codes would mean that it cannot be repeated.
+            boolean overtaken =
+                    e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY;
+            throw overtaken ? overtaken(e) : e;
+        }
+    }
+
+    static TidemarkException overtaken(TidemarkException cause) {
+        return ErrorCode.UNAVAILABLE.error("The table changed while the input was checked. Repeat the request.", cause);
+    }
+
+    private void lookUp(Index index, OpenFields open) {
+        List<Integer> key = table.schema().key();
+        List<Column> indexed = index.spec().terms().values();
+        KeyEncoder encoder = new KeyEncoder(indexed);
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        long[] bytes = {0};
+        open.forEachOpenKey(values -> {
+            byte[] encoded = encoder.encode(indexed.stream()
+                    .map(column -> values[key.indexOf(column.id())])
+                    .toArray());
+            keys.add(encoded);
+            bytes[0] += encoded.length + BYTES_PER_KEY;
+            if (bytes[0] > KEY_BYTES_PER_LOOKUP) {
+                lookUp(index, keys, open);
+                keys.clear();
+                bytes[0] = 0;
+            }
+        });
+        if (!keys.isEmpty()) {
+            lookUp(index, keys, open);
+        }
+    }
+
+    private void lookUp(Index index, NavigableSet<byte[]> keys, OpenFields open) {
+        List<Column> key = table.schema().keyColumns();
+        List<Column> read =
+                Stream.concat(key.stream(), open.columns().stream()).distinct().toList();
+        ReadOptions options =
+                ReadOptions.LATEST.withColumns(read.stream().map(Column::name).toList());
+        Condition replaced =
+                new Condition.Encoded(keys.stream().map(KeyRange::exactly).toList());
+        KeyEncoder encoder = new KeyEncoder(key);
+        try (Answer rows = reader.lookup(index.name(), _ -> replaced, options)) {
+            rows.forEachRemaining(row -> open.requireNoneIn(encoder.encode(Arrays.copyOf(row, key.size())), read, row));
+        }
+    }
+
+    private void scan(OpenFields open) {
+        Scheduler scheduler = reader.context().scheduler();
+        long firstId = open.columns().stream()
+                .mapToLong(column -> ColumnAdded.firstFileWith(table.header(), column))
+                .min()
+                .orElseThrow();
+        List<DataFile> files = table.retainedFiles(firstId, table.files().nextId())
+                .filter(file -> !file.removed())
+                .limit(MOST_SCANNED_FILES + 1)
+                .toList();
+        requireSmall(files.size() <= MOST_SCANNED_FILES, open);
+        List<DataFile> filled = scheduler
+                .map(
+                        files,
+                        PARALLEL_FOOTERS,
+                        file -> Optional.of(file).filter(_ -> reading(file, () -> open.mayBeFilledIn(file.source()))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        requireSmall(filled.stream().mapToLong(DataFile::rows).sum() <= MOST_SCANNED_ROWS, open);
+        scheduler.map(
+                filled,
+                PARALLEL_SCANS,
+                file -> reading(file, () -> {
+                    open.requireNoneIn(
+                            new Part(file.source(), null, Map.of()),
+                            () -> Objects.requireNonNull(reader.deadPositions(List.of(file), table.instant())
+                                    .get(file.id())));
+                    return true;
+                }));
+    }
+
+    private boolean reading(DataFile file, BooleanSupplier read) {
+        try {
+            return read.getAsBoolean();
+        } catch (DamagedObjectException e) {
+            throw file.equals(reader.source().fresh().file(file.id())) ? e : overtaken(e);
+        }
+    }
+
+    private void requireSmall(boolean small, OpenFields open) {
+        if (!small) {
+            throw InputRules.refuseMissing(
+                    table.name(),
+                    open.columns(),
+                    "and with no index on its key the table is too large to look for values that would be lost");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.command.CommitQueue;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.job.Term;
+import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.log.Outcome;
+import io.tidemark.timeline.state.TableHeader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Records a commit unless it would make a value null that it does not mention. A commit that leaves fields out searches the
+ * table, and then the commits that were queued meanwhile, until none is left. So it holds no other commit up.
+ *
+ * @param parts in the commit's order
+ * @param loadedUnder the columns that their omissions were worked out from
+ */
+record WipeGuard(Leadership leader, List<OfferedPart> parts, Schema loadedUnder) {
+    Outcome record(Committed change) {
+        Term term = leader.term();
+        if (!loadedUnder.keyed()) {
+            return term.record(change);
+        }
+        Optional<CompletableFuture<Outcome>> queued;
+        do {
+            TableHeader table = term.state().header();
+            List<Column> columns = table.schema().columns();
+            parts.forEach(part -> part.omissions()
+                    .addToAllRows(columns.subList(loadedUnder.columns().size(), columns.size())));
+            queued = change.firstImport() || OpenFields.sparseRows(table, parts) == 0
+                    ? queue(change, table, null)
+                    : ReplacedValues.withOpenFields(
+                            term.node(), table, parts, open -> searchAndQueue(change, table, open));
+        } while (queued.isEmpty());
+        return term.scheduler().await(queued.get());
+    }
+
+    /** Empty if the table has gained a column. */
+    private Optional<CompletableFuture<Outcome>> searchAndQueue(Committed change, TableHeader table, OpenFields open) {
+        try (CommitQueue.Watch watch = leader.commitQueue().watch()) {
+            TableReader reader = leader.reader().get();
+            new ReplacedValues(reader.source().fresh(), reader).search(open);
+            Optional<CompletableFuture<Outcome>> queued;
+            do {
+                watch.takeNew().forEach(rival -> check(rival, open));
+                queued = queue(change, table, watch);
+            } while (queued.isEmpty() && leader.term().state().schema().equals(table.schema()));
+            return queued;
+        }
+    }
+
+    private Optional<CompletableFuture<Outcome>> queue(
+            Committed change, TableHeader table, CommitQueue.@Nullable Watch watch) {
+        return leader.commitQueue().add(change, parts, table.schema(), watch);
+    }
+
+    /** The kept hashes clear most rivals with no request, so that the check catches up with a busy table. */
+    private void check(OfferedPart offer, OpenFields open) {
+        Part rival = offer.part();
+        boolean mayShareAKey = Optional.ofNullable(rival.keys())
+                .flatMap(leader.hashes()::hashesOf)
+                .map(hashes -> Arrays.stream(hashes).anyMatch(open::mayHave))
+                .orElse(true);
+        try {
+            if (mayShareAKey && !open.areAllLeftOutBy(offer)) {
+                open.requireNoneIn(rival, RoaringBitmap::new);
+            }
+        } catch (DamagedObjectException cleanedUp) {
+            throw ReplacedValues.overtaken(cleanedUp);
+        }
+    }
+}

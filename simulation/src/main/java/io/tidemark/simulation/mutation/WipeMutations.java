@@ -1,0 +1,20 @@
+package io.tidemark.simulation.mutation;
+
+import java.util.List;
+
+/** The rules that keep a write from wiping values which it does not mention. */
+final class WipeMutations {
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                    "wipe-search",
+                    "A commit that lacks a column searches the table for values that it would wipe",
+                    "Skip the search",
+                    new Edit("WipeGuard", "new ReplacedValues(reader.source().fresh(), reader).search(open);", "")),
+            new Mutation(
+                    "wipe-rivals",
+                    "Such a commit also checks those that were queued during its search",
+                    "Pass them over",
+                    new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")));
+
+    private WipeMutations() {}
+}
