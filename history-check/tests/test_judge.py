@@ -183,10 +183,19 @@ class JudgeTest(unittest.TestCase):
             sample.doctor("stamps", rows(3) | {"stats": {"files_scanned": 0, "data_reads": fetches}})
             self.assertEqual(Promise.INDEX_ANSWERS in sample.verdict().violations, fetches > 0)
 
-    def test_only_an_earlier_table_refuses_a_file_and_only_one_that_would_wipe_a_value(self) -> None:
-        for expected_columns, weight, honest in ((None, 1.5, True), (5, 1.5, False), (None, None, False)):
+    def test_a_commit_that_wipes_a_value_is_noticed(self) -> None:
+        for weight in (None, 1.5):
             sample = with_all_columns()
-            sample.calls["create"].reply["expected_columns"] = expected_columns
+            held = sample.calls["upload held"].request["rows"][0]
+            sample.upload("narrow", [list(held)])
+            held[len(HELD)] = weight
+            sample.add("level", "table", {}, table(11, "i") | {"feature_level": 5})
+            sample.commit("wipe", "r7", ["narrow"], {"instant": 99})
+            self.assertEqual("wiped values" in str(sample.verdict().violations), weight is not None)
+
+    def test_only_a_file_that_would_wipe_a_value_is_refused(self) -> None:
+        for weight, honest in ((1.5, True), (None, False)):
+            sample = with_all_columns()
             sample.upload("file", [list(sample.calls["upload held"].request["rows"][0])])
             sample.calls["upload held"].request["rows"][0][len(HELD)] = weight
             refusal = {"error": "invalid", "message": "The input lacks the columns [weight]"}

@@ -19,6 +19,7 @@ from .order import HighWater
 from .plans import judge_plans
 from .timeline import Timeline, judge_timeline
 from .verdict import Promise, Verdict
+from .wipes import judge_wipes
 
 _CLOCK_SKEW_SECONDS = 1
 
@@ -60,6 +61,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_retention(definition["retain_seconds"] - _CLOCK_SKEW_SECONDS, calls, commits, timeline, verdict)
         deleted = judge_deletions(definition, calls, commits, seen, verdict)
         judge_answers(definition, calls, commits, deleted, builds, verdict)
+        judge_wipes(definition["key"], calls, commits, deleted, verdict)
         judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, verdict)
         late_creations += judge_drops(calls, builds, faults, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)
