@@ -102,7 +102,7 @@ class Cluster:
             elif self.network:
                 self.store_disk = self._disk(self._folder / "store")
             if store != "s3":
-                await self._mark_folder()
+                await self._mark_folder(self._folder / "store" / "tidemark")
             if several_stores:
                 self.further = [await self._further_store(name, secret) for name in _FURTHER_STORES]
             self.servers = [await self._start_node("server", number) for number in range(servers)]
@@ -141,16 +141,15 @@ class Cluster:
         option, folder = f"--{name.split('-')[0]}-store", self._folder / name
         folder.mkdir()
         if not self._minio_port:
+            await self._mark_folder(folder)
             return FurtherStore(option, str(folder))
         port = next(self._ports)
         self._cleanup.enter_context(minio(folder, port, secret, name))
         link, endpoint = await self._link(_LOOPBACK, port)
         return FurtherStore(option, f"s3://{name}/tidemark?endpoint={endpoint}", link)
 
-    async def _mark_folder(self) -> None:
-        marking = await asyncio.create_subprocess_exec(
-            self._program, "init", self._folder / "store" / "tidemark", stdout=asyncio.subprocess.DEVNULL
-        )
+    async def _mark_folder(self, folder: Path) -> None:
+        marking = await asyncio.create_subprocess_exec(self._program, "init", folder, stdout=asyncio.subprocess.DEVNULL)
         if await marking.wait():
             raise RuntimeError("Cannot mark the store's folder")
 

@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
 
     /** For a program that runs a node of its own, and so needs no mark on a new folder. Returns when the node can answer. */
     public static Node start(NodeOptions options) {
-        FolderMark.allowCluster(options.storeConfig().main());
+        FolderMark.allowCluster(options.storeConfig());
         return start(options, () -> {});
     }
 

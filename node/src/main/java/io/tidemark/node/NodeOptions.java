@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -119,6 +120,17 @@ public final class NodeOptions {
         NodeOptions options = new NodeOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments.toArray(String[]::new));
         return options;
+    }
+
+    /** The stores that a node with these further arguments would use. It is for the node to report a wrong argument. */
+    public static StoreConfig layoutIn(String main, List<String> arguments) {
+        try {
+            return parse(Stream.concat(Stream.of("--store", main), arguments.stream())
+                            .toList())
+                    .storeConfig();
+        } catch (CommandLine.ParameterException wrong) {
+            return StoreConfig.of(StoreConfig.address(main));
+        }
     }
 
     /** Takes the token and the TLS password from these variables in place of the process's. */

@@ -3,6 +3,8 @@ package io.tidemark.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.store.Stores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +32,11 @@ class LoneWorkerTest {
 
             List<String> trial = List.of("--role=server", "--store=" + copy, "--listen=127.0.0.1:0");
             assertThatThrownBy(() -> Node.start(NodeOptions.parse(trial)).close())
-                    .hasMessageContaining("has nodes that are running");
+                    .hasMessageContaining("--take-stores");
+            try (SystemScheduler scheduler = new SystemScheduler()) {
+                assertThatThrownBy(() -> Stores.takeFurtherStores(copy.toUri(), scheduler))
+                        .hasMessageContaining("has nodes that are running");
+            }
         }
     }
 }

@@ -84,7 +84,8 @@ public final class ClusterStore implements ObjectStore {
                 members,
                 List.of(data, uploads),
                 uploads.size() == 1 ? List.of(main, log, uploads.get(0)) : List.of(main, log),
-                this::named);
+                this::named,
+                this::holder);
         imports = new ImportSources(config, stores);
         ingestHosts = Stream.concat(Stream.of(log), uploads.stream())
                 .flatMap(store -> remoteHostOf(store).stream())

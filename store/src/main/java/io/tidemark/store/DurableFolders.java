@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.BooleanSupplier;
 
 /** Makes folders, and the names in them, survive a power cut. */
 final class DurableFolders {
@@ -17,10 +18,13 @@ final class DurableFolders {
 
     private final Path root;
     private final Syncer syncer;
+    private final BooleanSupplier claimed;
     private final Cache<Path, Boolean> prepared =
             Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
-    DurableFolders(Path root, Syncer syncer) {
+    /** @param claimed whether the root is known to be a cluster's store */
+    DurableFolders(Path root, Syncer syncer, BooleanSupplier claimed) {
+        this.claimed = claimed;
         this.root = root;
         this.syncer = syncer;
     }
@@ -46,8 +50,18 @@ final class DurableFolders {
             return;
         }
         prepare(parent);
-        PrivateFiles.createFolders(folder);
+        create(parent, folder);
         sync(parent);
         prepared.put(folder, true);
+    }
+
+    /** The disk may go at any moment. A path through the store's layout folder leads nowhere on a bare mount point. */
+    private void create(Path parent, Path folder) throws IOException {
+        if (!claimed.getAsBoolean()) {
+            PrivateFiles.createFolders(folder);
+        } else if (parent.startsWith(root) && !Files.isDirectory(folder)) {
+            PrivateFiles.createFolder(
+                    parent, root.resolve(LayoutDescriptor.FOLDER + "..").resolve(root.relativize(folder)));
+        }
     }
 }

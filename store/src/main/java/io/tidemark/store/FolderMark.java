@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Says that a cluster may start in a folder. Without it, nothing tells a new folder from the mount point of an absent disk. A
+ * Says that a new cluster may use a folder. Without it, nothing tells a new folder from the mount point of an absent disk. A
  * bucket needs none.
  *
  * <pre>
@@ -37,16 +38,26 @@ public final class FolderMark {
             throw ErrorCode.INVALID.error(
                     "Cannot mark " + folder + ": it holds '" + entry.get() + "'. Give an empty folder.");
         }
-        allowCluster(address);
+        mark(address);
     }
 
-    /** For a program that has chosen the place of its own cluster. A bucket, or a folder that is in use, is left alone. */
-    public static void allowCluster(URI address) {
-        if (isFolder(address)) {
-            ObjectStore store = Stores.openPlain(address);
-            if (!isClaimed(store)) {
-                store.putIfAbsent(MARK, new Envelope("TMIN", 1).seal(new byte[0]));
+    /** For a program that has chosen the places of its own cluster. One that is in use may have a disk away, and is left alone. */
+    public static void allowCluster(StoreConfig layout) {
+        List<URI> folders =
+                layout.addresses().stream().filter(FolderMark::isFolder).toList();
+        if (!folders.isEmpty()) {
+            try (ObjectStore main = Stores.openPlain(layout.main())) {
+                if (!isClaimed(main)) {
+                    folders.forEach(FolderMark::mark);
+                }
             }
+        }
+    }
+
+    private static void mark(URI address) {
+        ObjectStore store = Stores.openPlain(address);
+        if (!isClaimed(store)) {
+            store.putIfAbsent(MARK, new Envelope("TMIN", 1).seal(new byte[0]));
         }
     }
 

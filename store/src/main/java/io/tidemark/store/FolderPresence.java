@@ -51,6 +51,10 @@ final class FolderPresence {
         }
     }
 
+    boolean knowsClaim() {
+        return claim != null;
+    }
+
     /** Looks on both sides of the call, since the disk may go or come back during it. A failure proves as little as a result. */
     <T> T during(Supplier<T> call) {
         require();

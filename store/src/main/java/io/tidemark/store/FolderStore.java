@@ -55,8 +55,8 @@ public final class FolderStore implements ObjectStore {
 
     FolderStore(Path root, DurableFolders.Syncer syncer) {
         this.root = root.toAbsolutePath().normalize();
-        this.folders = new DurableFolders(this.root, syncer);
         this.presence = new FolderPresence(this.root);
+        this.folders = new DurableFolders(this.root, syncer, presence::knowsClaim);
     }
 
     @Override

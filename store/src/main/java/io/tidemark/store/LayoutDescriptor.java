@@ -78,7 +78,7 @@ final class LayoutDescriptor {
                 throw FolderPresence.away(wanted.main().toString(), "its " + DESCRIPTOR + " is missing");
             }
             requireDistinct(wanted);
-            FolderMark.require(wanted.main(), main);
+            wanted.addresses().forEach(address -> FolderMark.require(address, stores.apply(address)));
             main.putIfAbsent(
                     CLAIM,
                     seal(UUID.nameUUIDFromBytes(scheduler.uniqueName().getBytes(StandardCharsets.UTF_8)) + " main"));
@@ -219,7 +219,7 @@ final class LayoutDescriptor {
         }
     }
 
-    private static StoreConfig decode(URI address, ObjectStore main) {
+    static StoreConfig decode(URI address, ObjectStore main) {
         String json = load(main, DESCRIPTOR, DESCRIPTOR_FORMAT, WITH_UPLOADS_FORMAT)
                 .orElseThrow(() -> new MissingObjectException(main.uriOf(DESCRIPTOR)));
         try {

@@ -118,4 +118,9 @@ public final class Locations {
                     e);
         }
     }
+
+    /** A store's address without its endpoint and its encryption. */
+    public static String withoutOptions(String address) {
+        return isS3Uri(address) ? address.replaceFirst("\\?.*", "") : address;
+    }
 }

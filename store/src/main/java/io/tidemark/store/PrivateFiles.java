@@ -27,6 +27,11 @@ public final class PrivateFiles {
             return folder;
         }
         createFolders(parent);
+        return createFolder(parent, folder);
+    }
+
+    /** Fails if the parent is missing. */
+    static Path createFolder(Path parent, Path folder) throws IOException {
         try {
             Files.createDirectory(
                     folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

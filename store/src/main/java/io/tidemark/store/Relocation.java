@@ -46,7 +46,11 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
         Tenancies tenancies = new Tenancies(wanted, stores, address -> {}, scheduler);
         Set<URI> retired = Retirements.in(wanted, stores);
         retired.forEach(tenancies::retire);
-        tenancies.requireNoOtherOwnerInSight();
+        wanted.addresses().stream()
+                .skip(1)
+                .filter(to -> !last.addresses().contains(to))
+                .forEach(tenancies::offer);
+        tenancies.requireNoOtherOwner();
         for (int i = 1; i < last.addresses().size(); i++) {
             URI from = last.addresses().get(i);
             URI to = wanted.addresses().get(i);

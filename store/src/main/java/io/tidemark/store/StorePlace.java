@@ -6,7 +6,9 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Clients;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,10 @@ import java.util.concurrent.CompletableFuture;
 /** One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given. */
 record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mounts) {
     static final String MARKS = LayoutDescriptor.FOLDER + "marks/";
+
+    /** Holds {@code envelope("TMOR", 1, utf8(the claim's arrival))}, as of when this bucket last owned all its further stores. */
+    private static final String ORIGIN = LayoutDescriptor.FOLDER + "origin";
+
     private static final Duration LONGEST_LOOK = Duration.ofSeconds(10);
 
     /** Of two folders at one path, the claim's ETag tells a copy of the files, and the disk a snapshot. */
@@ -47,6 +53,49 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
                         .orElseThrow(() -> new MissingObjectException(store.uriOf(LayoutDescriptor.CLAIM)))
                         .etag(),
                 mounts.diskOf(address));
+    }
+
+    boolean isFolder() {
+        return !Locations.isS3Uri(address.toString());
+    }
+
+    /** Whether the addresses differ at most in their options, such as the endpoint. */
+    boolean isNamedLike(URI other) {
+        return Locations.withoutOptions(address.toString()).equals(Locations.withoutOptions(other.toString()));
+    }
+
+    /** Whether this has the very objects of a main store that is out of sight, as after a rename or by another endpoint. */
+    boolean seemsToBe(Main other) {
+        Main here = asMain();
+        if (!here.claimEtag().equals(other.claimEtag())) {
+            return false;
+        }
+        return isFolder()
+                ? isNamedLike(other.address()) || (here.disk().equals(other.disk()) && !hasLinkedClaim())
+                : isNamedLike(other.address())
+                        && (store.stat(ORIGIN).isEmpty() || Arrays.equals(store.get(ORIGIN), origin()));
+    }
+
+    /** A copy of a bucket has the same ETags. */
+    void noteOrigin() {
+        if (!isFolder() && (store.stat(ORIGIN).isEmpty() || !Arrays.equals(store.get(ORIGIN), origin()))) {
+            store.put(ORIGIN, origin());
+        }
+    }
+
+    private byte[] origin() {
+        return new Envelope("TMOR", 1)
+                .seal(store.arrivalOf(LayoutDescriptor.CLAIM).orElse("").getBytes(StandardCharsets.UTF_8));
+    }
+
+    private boolean hasLinkedClaim() {
+        try {
+            return FileStatus.of(Locations.pathOf(store.uriOf(LayoutDescriptor.CLAIM)))
+                    .filter(claim -> claim.links() == 1)
+                    .isEmpty();
+        } catch (IOException e) {
+            throw FolderStore.failure("look at", LayoutDescriptor.CLAIM, e);
+        }
     }
 
     String mark() {

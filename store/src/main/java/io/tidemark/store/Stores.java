@@ -5,6 +5,7 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.s3.S3Address;
 import io.tidemark.store.s3.S3Store;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -48,6 +49,35 @@ public final class Stores {
         Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
         try (SystemScheduler scheduler = new SystemScheduler()) {
             return joined(establish(StoreConfig.of(main).existing(), stores, scheduler), stores, new SystemScheduler());
+        }
+    }
+
+    /**
+     * Makes a main store the owner of the further stores that it names, on the operator's word that their owner is lost. Returns
+     * those that it took. One that is out of reach is left, since a restore may give it a new address.
+     */
+    public static List<URI> takeFurtherStores(URI main, Scheduler scheduler) {
+        Map<URI, ObjectStore> opened = new ConcurrentHashMap<>();
+        Function<URI, ObjectStore> stores = address -> opened.computeIfAbsent(address, Stores::openPlain);
+        try {
+            StoreConfig layout = LayoutDescriptor.decode(main, stores.apply(main));
+            return new Tenancies(
+                            layout, stores, address -> LayoutDescriptor.checkClaim(layout, stores, address), scheduler)
+                    .takeOver();
+        } finally {
+            opened.values().forEach(ObjectStore::close);
+        }
+    }
+
+    /** A cluster's main store, whose further stores may be lost. */
+    public static ObjectStore openMainAlone(URI address) {
+        ObjectStore main = openPlain(address);
+        try {
+            LayoutDescriptor.checkClaim(StoreConfig.of(address), any -> main, address);
+            return main;
+        } catch (RuntimeException e) {
+            main.close();
+            throw e;
         }
     }
 

@@ -7,9 +7,11 @@ import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +65,8 @@ final class Tenancies {
         if (byAddress.isEmpty()) {
             return;
         }
-        Homes homes = new Homes(new StorePlace(config.main(), stores.apply(config.main()), scheduler));
+        StorePlace main = new StorePlace(config.main(), stores.apply(config.main()), scheduler);
+        Homes homes = new Homes(main);
         homes.requireLayout(config);
         Map<URI, CompletableFuture<?>> attempts = startAttempts();
         scheduler.awaitDone(
@@ -83,6 +86,14 @@ final class Tenancies {
         if (!homes.isInUseHere()) {
             homes.settle(config);
         }
+        if (attempts.values().stream().allMatch(attempt -> attempt.isDone() && !attempt.isCompletedExceptionally())) {
+            try {
+                main.noteOrigin();
+            } catch (TidemarkException e) {
+                // A full store must still start.
+                LOG.debug("Cannot note the main store's origin: {}", e.getMessage());
+            }
+        }
     }
 
     /** For a move, which must not be recorded while any store may still be refused. */
@@ -90,9 +101,32 @@ final class Tenancies {
         startAttempts().values().forEach(scheduler::await);
     }
 
+    /** As {@link Stores#takeFurtherStores}. */
+    List<URI> takeOver() {
+        byAddress.keySet().forEach(this::offer);
+        List<URI> taken = new ArrayList<>();
+        startAttempts().forEach((address, attempt) -> {
+            try {
+                scheduler.await(attempt);
+                taken.add(address);
+            } catch (TidemarkException e) {
+                if (ClusterStore.stopsAStart(e)) {
+                    throw e;
+                }
+                LOG.warn("Cannot take {}. {}", address, e.getMessage());
+            }
+        });
+        return taken;
+    }
+
+    /** The operator has said that this store is for this main store. */
+    void offer(URI address) {
+        Objects.requireNonNull(byAddress.get(address)).offer();
+    }
+
     /** Changes no record, so that a node which one store refuses has not taken another. */
-    void requireNoOtherOwnerInSight() {
-        inUse().values().forEach(Tenancy::requireNoOtherOwnerInSight);
+    void requireNoOtherOwner() {
+        inUse().values().forEach(Tenancy::requireNoOtherOwner);
     }
 
     private Map<URI, CompletableFuture<?>> startAttempts() {

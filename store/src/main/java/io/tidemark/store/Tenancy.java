@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A main store's right to change one log, data or upload store. A copy of the main store names the same further stores, and its
  * cleanup would delete the original's files there.
  *
- * <p>Another main store gets the right only if the owner is gone from its address. Since it may merely be out of reach, the
- * newcomer then bids and waits. Meanwhile each of the owner's nodes either turns the bid down or stops changing the store.
+ * <p>An owner that is gone from its address may merely be out of reach, so a copy succeeds it only on the operator's word. Even
+ * then the newcomer bids and waits. Meanwhile each of the owner's nodes either turns the bid down or stops changing the store.
  */
 final class Tenancy {
     static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
@@ -35,6 +35,7 @@ final class Tenancy {
     private final Scheduler scheduler;
     private volatile @Nullable Lease lease;
     private volatile @Nullable String loss;
+    private volatile boolean offered;
 
     Tenancy(StorePlace main, StorePlace further, Runnable checkClaim, Scheduler scheduler) {
         this.main = main;
@@ -47,6 +48,10 @@ final class Tenancy {
     /** Why this process may never change the store, once that is known. */
     Optional<String> loss() {
         return Optional.ofNullable(loss);
+    }
+
+    void offer() {
+        offered = true;
     }
 
     /** Throws {@code invalid} if the store is another main store's. */
@@ -88,8 +93,10 @@ final class Tenancy {
         }
     }
 
-    void requireNoOtherOwnerInSight() {
-        records.owner(records.list()).ifPresent(this::isOwnUnderAnotherName);
+    void requireNoOtherOwner() {
+        records.owner(records.list())
+                .filter(owner -> !isOwnUnderAnotherName(owner))
+                .ifPresent(this::requireRightToBid);
     }
 
     /** A bid comes just when the main store is away or hangs, and must be turned down in time all the same. */
@@ -116,6 +123,7 @@ final class Tenancy {
             } else if (owner.get().main().equals(here) || isOwnUnderAnotherName(owner.get())) {
                 return owner.get();
             } else {
+                requireRightToBid(owner.get());
                 Optional<Owner> won = bid(listed, owner.get());
                 if (won.isPresent()) {
                     return won.get();
@@ -137,6 +145,26 @@ final class Tenancy {
                     "stop that one's nodes and delete its " + LayoutDescriptor.CLAIM + ", which retires it");
         }
         return there == Sighting.ITSELF;
+    }
+
+    private void requireRightToBid(Owner owner) {
+        if (!offered && !hasReplaced(owner.main()) && !main.seemsToBe(owner.main()) && !cameAlong(owner)) {
+            throw refuse(
+                    owner,
+                    "may only be down or out of reach",
+                    "run: tidemark restored --take-stores '" + main.address() + "'");
+        }
+    }
+
+    /** Another machine can have the same path, but it shares no folder with this one. */
+    private boolean hasReplaced(StorePlace.Main owner) {
+        StorePlace.Main here = main.asMain();
+        return owner.address().equals(here.address()) && (owner.disk().equals(here.disk()) || further.isFolder());
+    }
+
+    /** Whether both stores are copies under their old names, at another endpoint. */
+    private boolean cameAlong(Owner owner) {
+        return main.isNamedLike(owner.main().address()) && !further.isAt(owner.store());
     }
 
     /** Empty if a record came in between, and all must be read again. */

@@ -91,7 +91,7 @@ class TenancyTest {
     @Test
     void aRestoreTakesTheStoresOfALostOriginalWhoseNodesThenChangeNothing() throws IOException {
         Files.move(folder.resolve("main"), folder.resolve("unmounted"));
-        ObjectStore restored = start("copy").guarded(at("data"));
+        ObjectStore restored = takeOver("copy").guarded(at("data"));
         Files.move(folder.resolve("unmounted"), folder.resolve("main"));
 
         assertFails(
@@ -116,7 +116,7 @@ class TenancyTest {
             original.guarded(at("data")).put(FILE + 2, new byte[1]);
         };
 
-        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> start("copy"));
+        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> takeOver("copy"));
         original.guarded(at("data")).delete(List.of(FILE));
     }
 
@@ -157,7 +157,7 @@ class TenancyTest {
         move("main", "unmounted");
         duringABid = running::renew;
 
-        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> start("copy"));
+        assertFails(ErrorCode.INVALID, "has nodes that are running", () -> takeOver("copy"));
         move("unmounted", "main");
         original.guarded(at("data")).delete(List.of(FILE));
     }
@@ -209,7 +209,7 @@ class TenancyTest {
         copy("main", "backup");
         copy("data", "copied data");
         move("main", "lost");
-        start("copy");
+        takeOver("copy");
 
         move("copy", "discarded");
         copy("backup", "copy");
@@ -235,7 +235,7 @@ class TenancyTest {
     void aMainStoreThatTookItsStoresOverKeepsThemWhileTheyAreAway() throws IOException {
         copy("data", "spare data");
         move("main", "lost");
-        start("copy");
+        takeOver("copy");
         move("data", "unmounted");
         assertRefusedWithNoChange("was set up with", "copy", "spare data");
     }
@@ -300,13 +300,82 @@ class TenancyTest {
         start("lake");
     }
 
+    @Test
+    void aCopyTakesNoStoreBecauseItsOwnerIsSilent() throws IOException {
+        move("main", "unmounted");
+
+        assertRefusedWithNoChange("--take-stores", "copy");
+        assertRefusedWithNoChange("--take-stores", "copy", "data");
+    }
+
+    @Test
+    void norWhenItIsGivenCopiesOfTheOtherStores() throws IOException {
+        start("wide", "one", "two");
+        List.of("wide", "one", "two").forEach(name -> copy(name, "copied " + name));
+        move("wide", "unmounted");
+
+        assertRefusedWithNoChange("--take-stores", "copied wide", "copied one", "two");
+        start("copied wide", "copied one", "copied two");
+    }
+
+    @Test
+    void norAtTheSamePathOnAnotherMachine() throws IOException {
+        URI bucket = StoreConfig.address("s3://data/?endpoint=http://127.0.0.1:1");
+        StorePlace shared = new StorePlace(bucket, new MemoryStore(), clock);
+        tenancyOn("first machine", Stores.openPlain(at("main")), shared).require();
+
+        assertFails(
+                ErrorCode.INVALID,
+                "--take-stores",
+                tenancyOn("second machine", Stores.openPlain(at("copy")), shared)::require);
+    }
+
+    @Test
+    void norIfItIsMadeOfHardLinks() throws IOException {
+        Files.delete(folder.resolve("copy/layout/claim"));
+        Files.createLink(folder.resolve("copy/layout/claim"), folder.resolve("main/layout/claim"));
+        move("main", "unmounted");
+
+        assertRefusedWithNoChange("--take-stores", "copy");
+    }
+
+    @Test
+    void aMainStoreThatWasRenamedOrRestoredInItsPlaceKeepsItsStores() throws IOException {
+        move("main", "renamed");
+        start("renamed");
+
+        copy("copy", "renamed");
+        start("renamed").guarded(at("data")).delete(List.of(FILE));
+    }
+
+    @Test
+    void aBucketByAnotherEndpointIsToldFromACopyOfTheSameName() {
+        ObjectStore bucket = new MemoryStore();
+        ObjectStore copy = new MemoryStore();
+        bucket.put(LayoutDescriptor.CLAIM, new byte[1]);
+        StorePlace owner = new StorePlace(StoreConfig.address("s3://main/?endpoint=http://127.0.0.1:1"), bucket, clock);
+        owner.noteOrigin();
+        List.of("layout/origin", LayoutDescriptor.CLAIM).forEach(key -> copy.put(key, bucket.get(key)));
+        URI elsewhere = StoreConfig.address("s3://main/?endpoint=http://127.0.0.1:2");
+
+        assertThat(new StorePlace(elsewhere, bucket, clock).seemsToBe(owner.asMain()))
+                .isTrue();
+        assertThat(new StorePlace(elsewhere, copy, clock).seemsToBe(owner.asMain()))
+                .isFalse();
+    }
+
+    private Tenancies takeOver(String main) {
+        Stores.takeFurtherStores(at(main), clock);
+        return start(main);
+    }
+
     private Tenancy tenancyOn(String machine, ObjectStore main) throws IOException {
+        return tenancyOn(machine, main, new StorePlace(at("data"), Stores.openPlain(at("data")), clock));
+    }
+
+    private Tenancy tenancyOn(String machine, ObjectStore main, StorePlace further) throws IOException {
         Mounts mounts = new Mounts(Files.writeString(folder.resolve(machine), machine));
-        return new Tenancy(
-                new StorePlace(at("main"), main, clock, mounts),
-                new StorePlace(at("data"), Stores.openPlain(at("data")), clock),
-                () -> {},
-                clock);
+        return new Tenancy(new StorePlace(at("main"), main, clock, mounts), further, () -> {}, clock);
     }
 
     private void restoreBoth() throws IOException {
@@ -338,7 +407,7 @@ class TenancyTest {
     private Tenancies start(String main, String... data) {
         StoreConfig wanted = new StoreConfig(
                 at(main), null, List.of(data).stream().map(this::at).toList());
-        FolderMark.allowCluster(wanted.main());
+        FolderMark.allowCluster(wanted);
         try (ClusterStore opened = Stores.open(wanted, clock)) {
             Tenancies tenancies = new Tenancies(opened.config(), Stores::openPlain, address -> {}, clock);
             tenancies.acquire(address -> true);

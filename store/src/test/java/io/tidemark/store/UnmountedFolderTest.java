@@ -101,10 +101,36 @@ class UnmountedFolderTest {
     }
 
     @Test
-    void aFurtherStoreMayHaveBeenMarkedToo() {
+    void aWriteThatIsUnderWayMakesNoFolderOnTheMountPoint() {
+        Marked.open(StoreConfig.of(point.toUri())).close();
+        ObjectStore store = new FolderStore(point, synced -> {
+            if (!Files.exists(disk)) {
+                unmount();
+            }
+        });
+        store.get(LayoutDescriptor.CLAIM);
+
+        assertFails(ErrorCode.UNAVAILABLE, "Mount its disk", () -> store.put("tables/t/work/a", BODY));
+
+        assertThat(point).isEmptyDirectory();
+    }
+
+    @Test
+    void aFirstStartClaimsNoFurtherFolderThatLacksItsMark() {
+        URI main = disk.toUri();
+        List<URI> further = List.of(point.toUri());
+        FolderMark.init(main);
+        for (StoreConfig layout : List.of(
+                new StoreConfig(main, point.toUri(), List.of()),
+                new StoreConfig(main, null, further),
+                new StoreConfig(main, null, List.of(), further))) {
+            assertFails(ErrorCode.UNAVAILABLE, "tidemark init " + point, () -> Stores.open(layout));
+        }
+        assertThat(point).isEmptyDirectory();
+
         FolderMark.init(point.toUri());
 
-        try (ClusterStore store = Marked.open(new StoreConfig(disk.toUri(), point.toUri(), List.of()))) {
+        try (ClusterStore store = Stores.open(new StoreConfig(disk.toUri(), point.toUri(), List.of()))) {
             store.put("log/t/a", BODY);
         }
         assertThat(point.resolve("log/t/a")).exists();

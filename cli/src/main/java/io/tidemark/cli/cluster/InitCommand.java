@@ -16,7 +16,9 @@ public final class InitCommand implements Runnable {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "FOLDER", description = "The main store to be. Mount its disk first.")
+    @Parameters(
+            paramLabel = "FOLDER",
+            description = "A store to be: each folder of the cluster needs its mark. Mount its disk first.")
     private String folder;
 
     @Override

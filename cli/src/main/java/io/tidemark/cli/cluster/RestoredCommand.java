@@ -6,8 +6,10 @@ import io.tidemark.store.Eras;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
+import java.net.URI;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -26,11 +28,21 @@ public final class RestoredCommand implements Runnable {
     @Parameters(paramLabel = "STORE", description = "The main store's address.")
     private String address;
 
+    @Option(
+            names = "--take-stores",
+            description =
+                    "The original main store is lost: give its log, data and upload stores to this copy. Never for a trial.")
+    private boolean takeStores;
+
     @Override
     public void run() {
+        URI main = StoreConfig.address(address);
         try (SystemScheduler scheduler = new SystemScheduler();
-                ObjectStore store =
-                        Stores.open(StoreConfig.of(StoreConfig.address(address)).existing())) {
+                ObjectStore store = Stores.openMainAlone(main)) {
+            if (takeStores) {
+                Stores.takeFurtherStores(main, scheduler)
+                        .forEach(taken -> spec.commandLine().getOut().println("Took " + taken + "."));
+            }
             Era era = new Eras(store, scheduler).begin();
             spec.commandLine()
                     .getOut()

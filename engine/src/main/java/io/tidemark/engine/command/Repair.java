@@ -2,6 +2,7 @@ package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
+import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
@@ -44,6 +45,7 @@ public record Repair(
                 leader.follower().retakeChangedFiles(timeout().dividedBy(2));
             }
             List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
+            leader.jobs().separateTwins(Effort.REQUESTED);
             repair.accept(
                     trust,
                     digest,

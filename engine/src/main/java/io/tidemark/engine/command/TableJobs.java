@@ -18,6 +18,7 @@ import io.tidemark.engine.job.RoundGaps;
 import io.tidemark.engine.job.Rounds;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.job.UnreadableFiles;
+import io.tidemark.engine.repair.CrowdedTwins;
 import io.tidemark.engine.repair.Digests;
 import io.tidemark.engine.repair.LostKeys;
 import io.tidemark.engine.repair.TwinRepair;
@@ -121,7 +122,10 @@ public final class TableJobs {
         TwinRepair twins = new TwinRepair(term);
         lifetime.repeat("Checking the twins of" + table, () -> untilDue(twinRounds), () -> {
             if (twinRounds.due(cleanInterval())) {
-                twinRounds.run(twins::round);
+                twinRounds.run(() -> {
+                    twins.round();
+                    separateTwins(Effort.BACKGROUND);
+                });
             }
         });
         checkpoints.start();
@@ -130,6 +134,13 @@ public final class TableJobs {
 
     public boolean takesDigests() {
         return digests.pending();
+    }
+
+    /** The old pairs go at once, so that the stores show an operator that none is left. */
+    void separateTwins(Effort effort) {
+        if (new CrowdedTwins(term, folding::withNoMerge).separate(effort)) {
+            clean(retention(), 0, Effort.REQUESTED);
+        }
     }
 
     Deletions deletions() {

@@ -146,11 +146,18 @@ public final class Folding {
 
     /** Runs other work that writes vectors, which only one job may do at a time. */
     public void inItsPlace(Consumer<Job> work) {
-        reviews.run(() -> {
-            try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
-                work.accept(job);
-            }
-        });
+        reviews.run(() -> underItsPin(work));
+    }
+
+    /** As {@link #inItsPlace}, for work that replaces runs. A merge would give one of their ids to other deletes. */
+    public void withNoMerge(Consumer<Job> work) {
+        reviews.run(() -> merges.run(() -> underItsPin(work)));
+    }
+
+    private void underItsPin(Consumer<Job> work) {
+        try (Job job = Job.pinned(term, Pin.Kind.SETTLE, Duration.ZERO)) {
+            work.accept(job);
+        }
     }
 
     /** As far as it is settled. That reads the file only if the log has unconfirmed deletes of its rows. */

@@ -3,6 +3,7 @@ package io.tidemark.engine.repair;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
@@ -36,6 +37,10 @@ record FileNames(ObjectStore store) {
             locations.addAll(named);
         }
         return locations;
+    }
+
+    boolean isAmong(List<String> names, DataFile file) {
+        return names.stream().map(this::uriOf).anyMatch(uriOf(file.source().location())::equals);
     }
 
     private List<String> lostWith(String retiredStore, TableState state) {

@@ -148,14 +148,22 @@ public record FileRepair(Term term) {
         new EarlyExpiry(term).renew(state, successors);
     }
 
-    private static void report(List<Examiner.Finding> left, boolean anyMayBeRewritten) {
+    private void report(List<Examiner.Finding> left, boolean anyMayBeRewritten) {
         if (!left.isEmpty()) {
+            SoundInputs inputs = new SoundInputs(
+                    term.state(),
+                    left.stream()
+                            .map(finding -> finding.file().source().location())
+                            .collect(Collectors.toSet()));
             throw UnreadableFiles.report(
                     left.stream()
                             .map(finding -> "Cannot accept "
                                     + finding.file().source().location() + ": "
                                     + finding.examined().problem()
-                                    + (unproven(finding) ? ", and its deleted rows are known only by position" : ""))
+                                    + (unproven(finding) ? ", and its deleted rows are known only by position" : "")
+                                    + inputs.describe(finding.file())
+                                            .map(where -> "; " + where)
+                                            .orElse(""))
                             .toList(),
                     ADVICE
                             + (left.stream()

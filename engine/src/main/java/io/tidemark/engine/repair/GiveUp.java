@@ -1,5 +1,6 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.task.Task;
@@ -41,11 +42,31 @@ public record GiveUp(Term term, boolean vouched) {
                 .forEach(run -> others.put(run.location(), new ReadReceipts(run)));
         LossInquiry.Proof proof = new LossInquiry(term, vouched).prove(state, files, others);
 
+        requireNamedIfInputsAreSound(state, files, names, locations);
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
         new LostReceipts(term).giveUp(proof);
         new EarlyExpiry(term).giveUp(files, proof);
         if (!ofDeletes.isEmpty()) {
             new LivenessRepair(term).giveUp(ofDeletes.keySet(), proof);
+        }
+    }
+
+    /** A store's address says nothing of rows that are sound elsewhere, which would expire with the file. */
+    private void requireNamedIfInputsAreSound(
+            TableState state, List<DataFile> files, List<String> names, Set<String> lost) {
+        SoundInputs inputs = new SoundInputs(state, lost);
+        FileNames known = new FileNames(term.node().store());
+        List<String> problems = files.stream()
+                .filter(file -> !file.removed())
+                .flatMap(file -> inputs
+                        .describe(file)
+                        .filter(_ -> !known.isAmong(names, file))
+                        .map(where -> "Cannot give up " + file.source().location() + " with its store: " + where)
+                        .stream())
+                .toList();
+        if (!problems.isEmpty()) {
+            throw ErrorCode.REFUSED.error(String.join("\n", problems)
+                    + "\nExport their rows first. Then repeat this, and add `--give-up FILE` for each such file.");
         }
     }
 

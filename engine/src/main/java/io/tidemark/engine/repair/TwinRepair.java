@@ -80,9 +80,9 @@ public final class TwinRepair {
         });
     }
 
-    private void mend(TableState state, String location, ReadLiveness read) {
+    List<String> soundCopies(TableState state, String location, ReadLiveness read) {
         List<String> copies = List.of(location, Twins.of(location));
-        List<String> sound = copies.stream()
+        return copies.stream()
                 .filter(copy -> term.readFaults()
                         .damageIn(
                                 state,
@@ -92,6 +92,10 @@ public final class TwinRepair {
                                 () -> read.run(seeingOnly(copy)))
                         .isEmpty())
                 .toList();
+    }
+
+    private void mend(TableState state, String location, ReadLiveness read) {
+        List<String> sound = soundCopies(state, location, read);
         // If cleanup has just been between the two, its next round takes the new copy.
         if (sound.size() == 1) {
             String from = sound.getFirst();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.node.NodeOptions;
 import io.tidemark.node.StoreWait;
 import io.tidemark.node.api.HealthRoute;
 import io.tidemark.store.FolderMark;
@@ -67,7 +68,7 @@ public final class LocalCluster {
             lock.lock();
             requireFreeFolder(options);
             if (hasNewStore(options)) {
-                FolderMark.allowCluster(URI.create(options.store));
+                FolderMark.allowCluster(NodeOptions.layoutIn(options.store, options.nodeArguments));
             }
             LocalCluster cluster =
                     new LocalCluster(options.dir, options.environment, new Description(options.store, nodes));

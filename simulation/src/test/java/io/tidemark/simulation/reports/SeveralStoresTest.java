@@ -22,14 +22,19 @@ import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.FurtherStores;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Manner;
+import io.tidemark.simulation.model.ModelTerm;
+import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Twins;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Leader;
 import io.tidemark.timeline.state.Retention;
 import java.net.URI;
@@ -295,6 +300,100 @@ class SeveralStoresTest {
             story.client.process().sleep(Duration.ofSeconds(30));
 
             assertThat(story.state().leader()).isEqualTo(before);
+        });
+    }
+
+    @Test
+    void aCompactionIntoABlankStoreIsNotRecorded() {
+        tell(Story.TAGGED, 4, 1, (story, stores) -> {
+            IntStream.range(0, 3).forEach(id -> story.write(row(id, "first")));
+            Hold rewrite = story.hold(Story.workerStores(".parquet"));
+            story.meanwhile(other -> Client.succeeds(() -> other.execute(new Compact(false))));
+            String output = rewrite.awaitCaught(story.client.process()).subject();
+            boolean inFurtherStore = stores.addresses().contains(stores.homeOf(output));
+            Runnable showClaim = inFurtherStore ? stores.hideClaimOf(stores.homeOf(output)) : () -> {};
+
+            rewrite.release();
+            story.client.process().sleep(Duration.ofSeconds(3));
+
+            assertThat(story.state().retainedLives(output)).hasSize(inFurtherStore ? 0 : 1);
+            showClaim.run();
+        });
+    }
+
+    @Test
+    void twinsThatHadToShareAStoreAreMovedApart() {
+        tell(Story.TAGGED, 1, 0, (story, stores) -> {
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+            Object[][] rows =
+                    IntStream.range(0, 40).mapToObj(id -> row(id, "tag" + id)).toArray(Object[][]::new);
+            story.await("a commit", () -> Client.succeeds(() -> story.write(rows)));
+            Question first =
+                    new Question("tag", List.of(new ModelTerm("tag", 1)), Condition.equalTo("tag0"), Manner.PLAIN);
+            story.await("a vector", () -> Client.succeeds(() -> story.client.deleteWhere("d", first)));
+            story.await(
+                    "a logged delete",
+                    () -> Client.succeeds(() -> story.client.execute(new Settle(story.delete(1), true))));
+            story.await("a key set", () -> Client.succeeds(() -> story.delete(2)));
+            Predicate<String> together = object -> stores.homeOf(object).equals(stores.homeOf(Twins.of(object)));
+            assertThat(NamedObjects.twinned(story.state())).hasSize(3).allMatch(together);
+            stores.bringAllBack();
+
+            story.await(
+                    "twins in two stores",
+                    () -> Client.succeeds(() -> {
+                                story.client.process().sleep(Duration.ofSeconds(60));
+                                story.client.execute(new Repair(List.of(), false, false));
+                            })
+                            && NamedObjects.twinned(story.state()).noneMatch(together));
+
+            story.cleanAll();
+            lose(stores.addresses().getFirst(), story, stores);
+            restartAll(story);
+            assertThat(story.client
+                            .read(null, ReadOptions.LATEST, Duration.ZERO)
+                            .rows())
+                    .hasSize(37);
+        });
+    }
+
+    @Test
+    void givingUpAStoreSparesTheSoundInputsOfItsCompactions() {
+        tell(Story.TAGGED, 4, 1, (story, stores) -> {
+            DataFile output;
+            int rows = 0;
+            do {
+                story.write(row(rows++, "a"));
+                story.write(row(rows++, "b"));
+                story.client.execute(new Compact(false));
+                output = story.state().filesAt(story.state().instant()).toList().getLast();
+            } while (!stores.addresses().contains(stores.homeOf(output.source().location())));
+            String file = output.source().location();
+            URI store = stores.homeOf(file);
+            long before = output.addedAt() - 1;
+            lose(store, story, stores);
+            story.cluster.oracle().allowRetention(0);
+
+            for (List<String> givenUp :
+                    List.of(List.<String>of(), List.of("s3://" + store.getHost()), List.of(store.toString()))) {
+                assertThatThrownBy(() -> story.client.execute(new Repair(givenUp, false, false)))
+                        .hasMessageContainingAll(file, "instant " + before);
+            }
+            assertThat(story.client
+                            .read(null, ReadOptions.LATEST.withAt(before), Duration.ZERO)
+                            .rows())
+                    .hasSize(rows);
+            stores.bringAllBack();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void commitsGoOnOnceEveryUploadStoreIsRetired(int uploadStores) {
+        tell(Story.TAGGED, 0, uploadStores, (story, stores) -> {
+            stores.addresses().forEach(store -> lose(store, story, stores));
+
+            story.await("a commit", () -> Client.succeeds(() -> story.write(row(0, "first"))));
         });
     }
 

@@ -42,19 +42,24 @@ public final class ClusterHealth implements StoreHealth {
 
     private final Scheduler scheduler;
     private final List<Member> members = new ArrayList<>();
+    private final Function<String, ObjectStore> named;
     private final Function<String, ObjectStore> holder;
 
     /**
      * @param groups the stores among which a name chooses
      * @param vital those that no other can stand in for
+     * @param named the store to which a name leads
+     * @param holder the same, or the heir of one that is retired
      */
     public ClusterHealth(
             Scheduler scheduler,
             List<WatchedStore> stores,
             List<List<WatchedStore>> groups,
             List<WatchedStore> vital,
+            Function<String, ObjectStore> named,
             Function<String, ObjectStore> holder) {
         this.scheduler = scheduler;
+        this.named = named;
         this.holder = holder;
         stores.forEach(store -> members.add(new Member(store, vital.contains(store))));
         for (Member member : members) {
@@ -92,19 +97,24 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     private Optional<Member> memberOf(String location) {
+        return memberOf(location, named);
+    }
+
+    private Optional<Member> memberOf(String location, Function<String, ObjectStore> route) {
         if (members.size() == 1 || Locations.isUri(location)) {
             return Optional.empty();
         }
-        ObjectStore store = holder.apply(location);
+        ObjectStore store = route.apply(location);
         return members.stream().filter(member -> member.store.equals(store)).findFirst();
     }
 
     @Override
     public boolean crowds(String location, String other) {
-        return holderIs(
-                location,
-                member -> member.store.equals(holder.apply(other))
-                        && !member.peers.stream().allMatch(Member::isPassedOver));
+        return hasChoice()
+                && memberOf(location, holder)
+                        .filter(member -> member.store.equals(holder.apply(other))
+                                && !member.peers.stream().allMatch(Member::isPassedOver))
+                        .isPresent();
     }
 
     @Override
@@ -132,17 +142,15 @@ public final class ClusterHealth implements StoreHealth {
     @Override
     public boolean wasIn(String store, String location) {
         return memberOf(location)
-                .filter(member ->
-                        member.store.isRetired() && member.store.uriOf("").equals(Locations.asFolder(store)))
+                .filter(member -> member.store.isRetired()
+                        && member.store.uriOf("").equals(Locations.asFolder(Locations.withoutOptions(store))))
                 .isPresent();
     }
 
     @Override
     public void failIfAway(String location) {
         try {
-            memberOf(location)
-                    .filter(member -> !member.store.isRetired())
-                    .ifPresent(member -> member.store.failIfAway());
+            memberOf(location, holder).ifPresent(member -> member.store.failIfAway());
         } catch (StoreFault away) {
             throw away.ofReading(location, holder.apply(location).uriOf(location));
         }
@@ -150,7 +158,10 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public void requireClaimBeside(String location) {
-        WatchedStore.requireClaim(holder.apply(location));
+        // No record can be written while the store of the log is blank.
+        memberOf(location, holder)
+                .filter(member -> !member.store.equals(holder.apply("log/")))
+                .ifPresent(member -> WatchedStore.requireClaim(member.store));
     }
 
     @Override

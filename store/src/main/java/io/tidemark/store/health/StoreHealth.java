@@ -68,7 +68,7 @@ public interface StoreHealth {
     /** For one who waits for a read, which may hang for minutes. */
     default void failIfAway(String location) {}
 
-    /** Throws unless the data or upload store of that object still has its claim, which a blank disk lacks. */
+    /** Throws unless the store of that object still has its claim, which a blank disk lacks. */
     default void requireClaimBeside(String location) {}
 
     /** Whether two objects would share a store, though another could take one. */

@@ -74,6 +74,7 @@ class ClusterHealthTest {
             watched,
             List.of(watched.subList(1, 3)),
             watched.subList(0, 1),
+            name -> watched.get(Integer.parseInt(name)),
             name -> watched.get(Integer.parseInt(name)));
 
     @Test
@@ -133,7 +134,12 @@ class ClusterHealthTest {
         List<WatchedStore> uploads =
                 six.stream().map(store -> new WatchedStore(store, clock, null)).toList();
         StoreHealth ofSix = new ClusterHealth(
-                clock, uploads, List.of(uploads), List.of(), name -> uploads.get(Integer.parseInt(name)));
+                clock,
+                uploads,
+                List.of(uploads),
+                List.of(),
+                name -> uploads.get(Integer.parseInt(name)),
+                name -> uploads.get(Integer.parseInt(name)));
         List<String> names = List.of("0", "1", "2", "3", "4", "5");
         for (int store = 0; store < 6; store++) {
             six.get(store).millis = store < 4 ? 1100 + 100 * store : 5;

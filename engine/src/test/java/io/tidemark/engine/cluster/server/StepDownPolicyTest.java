@@ -170,8 +170,8 @@ class StepDownPolicyTest {
     private void startServer(String url, Link link) {
         WatchedStore watched = new WatchedStore(link, scheduler, null);
         WatchedStore uploads = new WatchedStore(uploadLinks.get(url), scheduler, null);
-        StoreHealth health =
-                new ClusterHealth(scheduler, List.of(watched, uploads), List.of(), List.of(watched), _ -> watched);
+        StoreHealth health = new ClusterHealth(
+                scheduler, List.of(watched, uploads), List.of(), List.of(watched), _ -> watched, _ -> watched);
         ObjectStore store = new ForwardingStore(watched) {
             @Override
             protected ObjectStore holder(String location) {
