@@ -7,6 +7,9 @@
 **Fix.** `CatalogSecrets` goes by what was configured. An address that has room for a secret, which is any with `@`, `?`, `;` or `=`, is masked whole. So are its login, its secret parameters and every secret property, also when URL-encoded.
 Our own errors from a catalog's client pass through it too, with their causes, which the log prints.
 
+A test of that fix still found secrets in the log, where PostgreSQL's driver and Iceberg's `OAuth2Manager` write warnings of their own. So a node whose catalog has a secret now masks every line of its log.
+It also had a catalog repeat the `Authorization` header, with a token that we never see. What follows `Bearer` or `Basic` is now masked too.
+
 **Cost.** Such a message no longer shows the address. It still names the catalog.
 
 **Test.** `CatalogSecretsTest`. Seven of its eight addresses leaked before the change.

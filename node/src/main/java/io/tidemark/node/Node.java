@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import io.tidemark.iceberg.follow.CatalogSecrets;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
@@ -178,6 +179,7 @@ public final class Node implements AutoCloseable {
         });
         ImportPolicy imports = cluster.importPolicy(options.allowed());
         Map<String, Map<String, String>> catalogs = CatalogFiles.read(options.catalogs);
+        catalogs.values().forEach(catalog -> System.setErr(new CatalogSecrets(catalog).hiddenIn(System.err)));
         CatalogPlaces places = new CatalogPlaces(cluster, catalogs, imports, scheduler);
         stops.push(places::close);
         ImportPolicy followed = imports.forSources(places::has);

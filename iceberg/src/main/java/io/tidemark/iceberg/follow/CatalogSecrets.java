@@ -1,5 +1,8 @@
 package io.tidemark.iceberg.follow;
 
+import java.io.PrintStream;
+import java.io.OutputStream;
+import java.io.ByteArrayOutputStream;
 import io.tidemark.core.TidemarkException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Keeps a catalog's secrets out of messages, which its client may fill with anything that it was given. */
-record CatalogSecrets(Map<String, String> properties) {
+public record CatalogSecrets(Map<String, String> properties) {
     private static final String MASK = "***";
     private static final String SECRET_WORD = "(?i:pass|pwd|secret|token|credential|key|sig)";
     private static final Pattern SECRET_NAME =
@@ -23,12 +26,31 @@ record CatalogSecrets(Map<String, String> properties) {
 
     private static final Pattern PARAMETER = Pattern.compile(SECRET_WORD + "\\w*=([^&]+)");
 
-    /** Of addresses that the catalog itself has named. */
-    private static final Pattern USUAL_SPELLINGS = Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+");
+    /** Of addresses and tokens that the catalog itself has given. */
+    private static final Pattern USUAL_SPELLINGS = Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=-]{8,}");
+
+    /** For the process's log, to which drivers and clients write warnings of their own. */
+    public PrintStream hiddenIn(PrintStream log) {
+        if (secrets().findAny().isEmpty()) {
+            return log;
+        }
+        OutputStream byLines = new OutputStream() {
+            private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+
+            @Override
+            public void write(int next) {
+                line.write(next);
+                if (next == '\n') {
+                    log.print(hiddenIn(line.toString(StandardCharsets.UTF_8)));
+                    line.reset();
+                }
+            }
+        };
+        return new PrintStream(byLines, true, StandardCharsets.UTF_8);
+    }
 
     String hiddenIn(String message) {
-        String hidden = properties.entrySet().stream()
-                .flatMap(property -> secretsOf(property.getKey(), property.getValue()))
+        String hidden = secrets()
                 .flatMap(secret -> Stream.of(secret, URLEncoder.encode(secret, StandardCharsets.UTF_8)))
                 .map(String::strip)
                 .filter(secret -> !secret.isEmpty())
@@ -44,6 +66,10 @@ record CatalogSecrets(Map<String, String> properties) {
                         .allMatch(message -> message.equals(hiddenIn(message)))
                 ? error
                 : error.code().error(hiddenIn(error.getMessage()));
+    }
+
+    private Stream<String> secrets() {
+        return properties.entrySet().stream().flatMap(property -> secretsOf(property.getKey(), property.getValue()));
     }
 
     private static Stream<String> secretsOf(String name, String value) {

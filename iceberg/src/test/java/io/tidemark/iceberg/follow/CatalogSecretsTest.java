@@ -1,5 +1,8 @@
 package io.tidemark.iceberg.follow;
 
+import java.io.PrintStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +59,17 @@ class CatalogSecretsTest {
     void aCatalogThatEchoesASecretTellsNobody(String property, String value) {
         assertThat(new CatalogSecrets(Map.of(property, value)).hiddenIn("Bad login 'made+up7' in s=made%2Bup7"))
                 .isEqualTo("Bad login '***' in s=***");
+    }
+
+    @Test
+    void whatALibraryLogsByItselfIsMaskedToo() {
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        PrintStream log = new CatalogSecrets(Map.of("credential", "etl:madeup7"))
+                .hiddenIn(new PrintStream(written, true, StandardCharsets.UTF_8));
+        log.print("Köln refuses made");
+        log.print("up7 and Bearer an.issued-token\n");
+
+        assertThat(written.toString(StandardCharsets.UTF_8)).isEqualTo("Köln refuses *** and Bearer ***\n");
     }
 
     @Test
