@@ -78,6 +78,20 @@ class TableAccessTest {
     }
 
     @Test
+    void aNamespaceIsChangedOnlyByWhoeverWouldSeeAllItsTables() throws Exception {
+        String all = "/iceberg/v1/namespaces";
+        String owner = "{\"updates\": {\"owner\": \"ana\"}}";
+        for (String name : List.of("hr", "shipments", "depot_1")) {
+            String expected = name.equals("depot_1") ? "20" : "403";
+            assertThat(send("POST", all, "{\"namespace\": [\"" + name + "\"]}")).startsWith(expected);
+            root.post(all, "{'namespace': ['" + name + "']}");
+            assertThat(send("POST", all + "/" + name + "/properties", owner)).startsWith(expected);
+            assertThat(send("DELETE", all + "/" + name, "")).startsWith(expected);
+        }
+        assertThat(send("POST", CATALOG + "/properties", owner)).startsWith("403");
+    }
+
+    @Test
     void theIcebergCatalogHidesItToo() throws Exception {
         assertThat(send("GET", CATALOG + "/tables", "")).contains("shipments").doesNotContain("secret");
         assertThat(send(

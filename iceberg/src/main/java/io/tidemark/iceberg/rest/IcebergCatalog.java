@@ -134,11 +134,11 @@ public final class IcebergCatalog {
                 new Namespaces(context.store(), context.scheduler()),
                 TableCommitter.namespaceLocation(context));
         routes.put(Endpoint.V1_LIST_NAMESPACES, call -> namespaces.list(call.query.getOrDefault("parent", "")));
-        routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller));
+        routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller, call.visitor));
         routes.put(Endpoint.V1_LOAD_NAMESPACE, call -> namespaces.load(call.id.namespace()));
         routes.put(
-                Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json(), call.caller));
-        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller));
+                Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json(), call.caller, call.visitor));
+        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller, call.visitor));
         routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
         routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace(), call.visitor));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);

@@ -37,13 +37,14 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
         return parent.isEmpty() || exists(parent) ? Reply.of(reply) : missing(parent);
     }
 
-    Reply create(JsonNode request, Caller caller) {
+    Reply create(JsonNode request, Caller caller, Visitor visitor) {
         String name = String.join(".", Json.read("namespace", () -> JsonUtil.getStringList("namespace", request)));
         Names.check("namespace", name);
         if (name.contains(".")) {
             throw ErrorCode.INVALID.error(
                     "Cannot create the namespace '" + name + "': it must have one level, and no dot");
         }
+requireMayChange(name, visitor);
         TreePMap<String, String> properties = TreePMap.from(texts(request, "properties"));
         change(caller, all -> {
             if (name.equals(DEFAULT_NAMESPACE) || all.containsKey(name)) {
@@ -58,7 +59,8 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
         return described(name, TreePMap.singleton("location", location).plusAll(propertiesIn(stored.all(), name)));
     }
 
-    Reply update(String name, JsonNode request, Caller caller) {
+    Reply update(String name, JsonNode request, Caller caller, Visitor visitor) {
+requireMayChange(name, visitor);
         Map<String, String> updates = texts(request, "updates");
         List<String> removals = request.hasNonNull("removals")
                 ? Json.read("removals", () -> JsonUtil.getStringList("removals", request))
@@ -79,7 +81,8 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
         return Reply.of(reply);
     }
 
-    Reply drop(String name, Caller caller) {
+    Reply drop(String name, Caller caller, Visitor visitor) {
+requireMayChange(name, visitor);
         if (name.equals(DEFAULT_NAMESPACE)) {
             throw ErrorCode.INVALID.error("Cannot drop the namespace '" + name + "': it always exists");
         }
@@ -101,6 +104,13 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
                         .putArray("namespace")
                         .add(namespace));
         return Reply.of(reply);
+    }
+
+    /** Only a pattern's own wildcard matches a star, so such a token holds for every table that could be in the namespace. */
+    private static void requireMayChange(String name, Visitor visitor) {
+        if (!visitor.sees(name.equals(DEFAULT_NAMESPACE) ? "*" : name + ".*")) {
+            throw ErrorCode.FORBIDDEN.error("This token does not hold for all tables of the namespace '" + name + "'. Nothing was changed.");
+        }
     }
 
     static Reply missing(String name) {
