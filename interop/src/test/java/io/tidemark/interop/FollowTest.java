@@ -1662,6 +1662,12 @@ class FollowTest {
         if (followedBefore) {
             assertFails(ErrorCode.NOT_READY, cause, () -> cluster.scan(name));
             assertThatThrownBy(() -> rowsServed(Expressions.alwaysTrue())).hasMessageContaining(cause);
+            try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of("warehouse", "manifests"))) {
+                Table served = tidemark.loadTable(TableIdentifier.of("default", name));
+                assertThatThrownBy(() -> served.newScan().planFiles())
+                        .hasMessageContaining("dropped-a-partition-column");
+                assertThat(served.newScan().useSnapshot(sound).planFiles()).isNotEmpty();
+            }
         } else {
             assertFails(ErrorCode.INVALID, cause, this::follow);
         }

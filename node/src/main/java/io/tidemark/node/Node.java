@@ -1,6 +1,5 @@
 package io.tidemark.node;
 
-import io.tidemark.iceberg.follow.CatalogSecrets;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
@@ -18,6 +17,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.iceberg.follow.CatalogPlaces;
+import io.tidemark.iceberg.follow.CatalogSecrets;
 import io.tidemark.iceberg.follow.IcebergSources;
 import io.tidemark.node.api.BoundedReads;
 import io.tidemark.node.api.HealthRoute;

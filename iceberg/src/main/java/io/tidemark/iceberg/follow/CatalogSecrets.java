@@ -1,9 +1,9 @@
 package io.tidemark.iceberg.follow;
 
-import java.io.PrintStream;
-import java.io.OutputStream;
-import java.io.ByteArrayOutputStream;
 import io.tidemark.core.TidemarkException;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -27,7 +27,8 @@ public record CatalogSecrets(Map<String, String> properties) {
     private static final Pattern PARAMETER = Pattern.compile(SECRET_WORD + "\\w*=([^&]+)");
 
     /** Of addresses and tokens that the catalog itself has given. */
-    private static final Pattern USUAL_SPELLINGS = Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=-]{8,}");
+    private static final Pattern USUAL_SPELLINGS =
+            Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=-]{8,}");
 
     /** For the process's log, to which drivers and clients write warnings of their own. */
     public PrintStream hiddenIn(PrintStream log) {

@@ -157,9 +157,13 @@ public final class IcebergSources implements Sources, AutoCloseable {
         };
     }
 
+    public static boolean mayBeUnsound(TableMetadata metadata) {
+        return SourceLayout.droppedPartitionSources(metadata).findAny().isPresent();
+    }
+
     /** Throws {@code invalid} for a snapshot whose rows a follower could not tell either. */
     public void requireSound(TableState table, TableMetadata metadata, long snapshotId, ReadCache cache) {
-        if (SourceLayout.droppedPartitionSources(metadata).findAny().isPresent()) {
+        if (mayBeUnsound(metadata)) {
             Manifests manifests = new Manifests(SourceLayout.of(metadata), io(table));
             new ErasedPartitions(manifests, scheduler, cache)
                     .refuse(manifests.cached(SnapshotParser.toJson(metadata.snapshot(snapshotId), false), cache));

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A followed table for Iceberg clients, who get the source's own metadata. */
 public final class FollowedTable {
+    private static final int PARALLEL_CHECKS = 8;
     private static final List<String> PLACES_TO_WRITE = List.of(
             TableProperties.WRITE_DATA_LOCATION,
             TableProperties.WRITE_METADATA_LOCATION,
@@ -33,16 +35,16 @@ public final class FollowedTable {
     private final IcebergSources sources;
     private final TableState state;
     private final TableMetadata metadata;
-    private final String incoming;
+    private final NodeContext context;
 
     private FollowedTable(
-            Server server, IcebergSources sources, TableState state, Following following, String incoming) {
+            Server server, IcebergSources sources, TableState state, Following following, NodeContext context) {
         if (following.source().delta()) {
             throw ErrorCode.INVALID.error(
                     "Cannot serve table '" + state.name() + "' through /iceberg: it follows the Delta table "
                             + following.source() + ". Use a lookup or a scan, or read that table with a Delta client.");
         }
-        this.incoming = incoming;
+        this.context = context;
         this.server = server;
         this.sources = sources;
         this.state = state;
@@ -57,12 +59,7 @@ public final class FollowedTable {
         }
         TableState state = server.table(name);
         return Optional.ofNullable(state.following())
-                .map(following -> new FollowedTable(
-                        server,
-                        sources,
-                        state,
-                        following,
-                        IcebergPaths.of(context.store(), state.paths().incoming())));
+                .map(following -> new FollowedTable(server, sources, state, following, context));
     }
 
     /** As {@code invalid}, because a client repeats a commit that was {@code refused}. */
@@ -85,12 +82,34 @@ public final class FollowedTable {
     public JsonNode metadata() {
         ObjectNode json = (ObjectNode) Json.parse(TableMetadataParser.toJson(metadata));
         // Not by properties, which users copy to other tables.
-        json.put("location", incoming)
+        json.put("location", IcebergPaths.of(context.store(), state.paths().incoming()))
                 .withObjectProperty("properties")
                 .put(TableProperties.GC_ENABLED, "false")
                 .remove(PLACES_TO_WRITE);
         HiddenPartitions.addSpec(json, metadata);
+        if (IcebergSources.mayBeUnsound(metadata)) {
+            context.scheduler().map(json.path("snapshots").valueStream().toList(), PARALLEL_CHECKS, this::barIfUnsound);
+        }
         return json;
+    }
+
+    /** A client that reads manifests asks nobody, so it gets a list that does not exist, and whose name says why. */
+    private JsonNode barIfUnsound(JsonNode snapshot) {
+        try {
+            sources.requireSound(state, metadata, snapshot.path("snapshot-id").asLong(), context.cache());
+        } catch (MissingObjectException _) {
+            // The source is expiring it, and the client will miss the same file.
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.INVALID) {
+                throw e;
+            }
+            ((ObjectNode) snapshot)
+                    .put(
+                            "manifest-list",
+                            snapshot.path("manifest-list").asText()
+                                    + ".is-refused-since-the-source-dropped-a-partition-column-of-its-deletes");
+        }
+        return snapshot;
     }
 
     public JsonNode metadataFor(Dialect dialect) {

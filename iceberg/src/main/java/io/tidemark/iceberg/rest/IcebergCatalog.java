@@ -137,8 +137,10 @@ public final class IcebergCatalog {
         routes.put(Endpoint.V1_CREATE_NAMESPACE, call -> namespaces.create(call.json(), call.caller, call.visitor));
         routes.put(Endpoint.V1_LOAD_NAMESPACE, call -> namespaces.load(call.id.namespace()));
         routes.put(
-                Endpoint.V1_UPDATE_NAMESPACE, call -> namespaces.update(call.id.namespace(), call.json(), call.caller, call.visitor));
-        routes.put(Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller, call.visitor));
+                Endpoint.V1_UPDATE_NAMESPACE,
+                call -> namespaces.update(call.id.namespace(), call.json(), call.caller, call.visitor));
+        routes.put(
+                Endpoint.V1_DELETE_NAMESPACE, call -> namespaces.drop(call.id.namespace(), call.caller, call.visitor));
         routes.put(Endpoint.V1_NAMESPACE_EXISTS, _ -> Reply.NO_CONTENT);
         routes.put(Endpoint.V1_LIST_TABLES, call -> namespaces.listTables(call.id.namespace(), call.visitor));
         routes.put(Endpoint.V1_CREATE_TABLE, this::createTable);

@@ -44,7 +44,7 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
             throw ErrorCode.INVALID.error(
                     "Cannot create the namespace '" + name + "': it must have one level, and no dot");
         }
-requireMayChange(name, visitor);
+        requireMayChange(name, visitor);
         TreePMap<String, String> properties = TreePMap.from(texts(request, "properties"));
         change(caller, all -> {
             if (name.equals(DEFAULT_NAMESPACE) || all.containsKey(name)) {
@@ -60,7 +60,7 @@ requireMayChange(name, visitor);
     }
 
     Reply update(String name, JsonNode request, Caller caller, Visitor visitor) {
-requireMayChange(name, visitor);
+        requireMayChange(name, visitor);
         Map<String, String> updates = texts(request, "updates");
         List<String> removals = request.hasNonNull("removals")
                 ? Json.read("removals", () -> JsonUtil.getStringList("removals", request))
@@ -82,7 +82,7 @@ requireMayChange(name, visitor);
     }
 
     Reply drop(String name, Caller caller, Visitor visitor) {
-requireMayChange(name, visitor);
+        requireMayChange(name, visitor);
         if (name.equals(DEFAULT_NAMESPACE)) {
             throw ErrorCode.INVALID.error("Cannot drop the namespace '" + name + "': it always exists");
         }
@@ -109,7 +109,8 @@ requireMayChange(name, visitor);
     /** Only a pattern's own wildcard matches a star, so such a token holds for every table that could be in the namespace. */
     private static void requireMayChange(String name, Visitor visitor) {
         if (!visitor.sees(name.equals(DEFAULT_NAMESPACE) ? "*" : name + ".*")) {
-            throw ErrorCode.FORBIDDEN.error("This token does not hold for all tables of the namespace '" + name + "'. Nothing was changed.");
+            throw ErrorCode.FORBIDDEN.error(
+                    "This token does not hold for all tables of the namespace '" + name + "'. Nothing was changed.");
         }
     }
 
