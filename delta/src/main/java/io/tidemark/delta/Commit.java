@@ -96,6 +96,10 @@ record Commit(
         return mark.version;
     }
 
+    Commit defining(Protocol inForce, Metadata described) {
+        return new Commit(mark, etag, timeMillis, operation, inForce, described);
+    }
+
     SourceSnapshot snapshot() {
         return new SourceSnapshot(version(), version() - 1, timeMillis, operation, DeltaJson.text(mark));
     }

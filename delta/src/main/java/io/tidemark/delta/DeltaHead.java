@@ -6,6 +6,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,16 +52,7 @@ final class DeltaHead implements SourceHead {
             throw following.replaced();
         }
         boolean hole = since.getFirst().version() > position.id() + 1;
-        List<Commit> kept = hole ? log.afterHole(position.id(), latest) : since;
-        // Versions that had a feature which we cannot honour are passed over.
-        List<Commit> readable = kept.stream()
-                        .anyMatch(commit -> commit.protocol() instanceof Protocol protocol
-                                && protocol.objection().isPresent())
-                ? List.of(last)
-                : kept;
-        if (hole) {
-            changes.put(readable.getFirst().version(), schema());
-        }
+        List<Commit> readable = honoured(hole ? log.readable(since, latest) : since);
         for (Commit commit : readable) {
             if (commit.version() > position.id() && commit.metadata() instanceof Commit.Metadata metadata) {
                 changes.put(
@@ -69,6 +61,21 @@ final class DeltaHead implements SourceHead {
         }
         long oldest = state.snapshots().firstEntry().getValue().id();
         return new DeltaHead(log, latest, readable, before.through(uuid(), oldest, position.id(), changes));
+    }
+
+    /** Less the versions that had a feature which we cannot honour. */
+    private static List<Commit> honoured(List<Commit> commits) {
+        List<Commit> kept = new ArrayList<>();
+        boolean honoured = true;
+        for (Commit commit : commits) {
+            honoured = commit.protocol() instanceof Protocol protocol
+                    ? protocol.objection().isEmpty()
+                    : honoured;
+            if (honoured) {
+                kept.add(commit);
+            }
+        }
+        return kept;
     }
 
     @Override
@@ -136,8 +143,11 @@ final class DeltaHead implements SourceHead {
         if (!has(version)) {
             return Optional.empty();
         }
-        long place = version - commits.getFirst().version();
-        return (place < 0 ? log.find(version) : Optional.of(commits.get((int) place))).map(Commit::snapshot);
+        return commits.reversed().stream()
+                .filter(commit -> commit.version() == version)
+                .findFirst()
+                .or(() -> log.find(version))
+                .map(Commit::snapshot);
     }
 
     @Override

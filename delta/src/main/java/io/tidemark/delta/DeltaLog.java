@@ -1,17 +1,22 @@
 package io.tidemark.delta;
 
+import io.delta.kernel.internal.checkpoints.CheckpointInstance;
+import io.delta.kernel.internal.checkpoints.Checkpointer;
 import io.delta.kernel.internal.snapshot.LogSegment;
 import io.delta.kernel.internal.util.FileNames;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -25,6 +30,7 @@ final class DeltaLog {
 
     private static final int PROBES_AT_ONCE = 32;
     private static final int FIRST_PAGE = 32;
+    private static final int MOST_TRIES = 5;
 
     /** @param commits the last few, with no gap */
     record Latest(List<Commit> commits, Protocol protocol, Commit.Metadata metadata, DeltaSchema columns) {
@@ -45,7 +51,7 @@ final class DeltaLog {
     }
 
     SourceHead look() {
-        Latest latest = table.reading(() -> known.get() instanceof Latest last ? advance(last) : load());
+        Latest latest = besideCleanup(() -> known.get() instanceof Latest last ? advance(last) : load());
         Optional<String> objection = latest.protocol.objection().or(() -> objectionTo(latest));
         known.set(objection.isPresent() ? latest.with(List.of(latest.commits.getLast())) : latest);
         if (objection.isPresent()) {
@@ -61,7 +67,7 @@ final class DeltaLog {
                 ? latest.commits.stream()
                         .filter(commit -> commit.version() >= version)
                         .toList()
-                : table.reading(() -> read(files(version, last.version())));
+                : besideCleanup(() -> read(lastUnbroken(version, last.version())));
         if (commits.isEmpty() || !commits.getLast().mark().equals(last.mark())) {
             return List.of(last);
         }
@@ -69,26 +75,63 @@ final class DeltaLog {
         return commits;
     }
 
-    /** The last commits of a log that was cleaned past a version: those from a checkpoint on that have the latest definition. */
-    List<Commit> afterHole(long version, Latest latest) {
-        long last = latest.commits.getLast().version();
-        long checkpoint = filesFrom(Math.max(version + 1, last - MOST_NEW_COMMITS))
-                .filter(file -> FileNames.isCheckpointFile(TableFolder.nameOf(file.location())))
-                .mapToLong(file -> FileNames.checkpointVersion(TableFolder.nameOf(file.location())))
-                .findFirst()
-                .orElse(last);
-        List<Commit> commits = since(Math.min(checkpoint, last), latest);
-        int first = commits.size() - 1;
-        while (first > 0
-                && commits.get(first).metadata() == null
-                && commits.get(first).protocol() == null) {
-            first--;
+    /**
+     * Of the commits after a hole, those from the first version that a checkpoint makes readable. That one is given all of its
+     * version's definition.
+     */
+    List<Commit> readable(List<Commit> commits, Latest latest) {
+        long first = commits.getFirst().version();
+        Commit last = commits.getLast();
+        return besideCleanup(() -> {
+            long oldest = Math.max(first, firstCheckpointFrom(first - 1));
+            if (oldest >= last.version()) {
+                return List.of(last.defining(latest.protocol, latest.metadata));
+            }
+            Latest then = load(Optional.of(oldest));
+            List<Commit> kept = new ArrayList<>(commits.subList((int) (oldest - first), commits.size()));
+            kept.set(0, kept.getFirst().defining(then.protocol, then.metadata));
+            return kept;
+        });
+    }
+
+    /** A writer that died may have left some parts of a checkpoint. */
+    private long firstCheckpointFrom(long version) {
+        List<CheckpointInstance> parts = new ArrayList<>();
+        Iterator<ObjectInfo> files = filesFrom(Math.max(0, version - 1)).iterator();
+        while (files.hasNext()) {
+            String name = TableFolder.nameOf(files.next().location());
+            if (FileNames.isCheckpointFile(name) && FileNames.checkpointVersion(name) >= version) {
+                parts.add(new CheckpointInstance(name));
+                if (Checkpointer.getLatestCompleteCheckpointFromList(parts, CheckpointInstance.MAX_VALUE)
+                        .isPresent()) {
+                    return FileNames.checkpointVersion(name);
+                }
+            }
         }
-        return commits.subList(first, commits.size());
+        return Long.MAX_VALUE;
+    }
+
+    /** A writer's cleanup may delete a file between its listing and its read, so only a failure that repeats is the log's. */
+    private <T> T besideCleanup(Callable<T> work) {
+        String lastFailure = "";
+        for (int tries = 1; ; tries++) {
+            try {
+                return table.reading(work);
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE || e.getMessage().equals(lastFailure)) {
+                    throw e;
+                }
+                if (tries == MOST_TRIES) {
+                    throw ErrorCode.UNAVAILABLE.error(
+                            "The log changes faster than it can be read. " + e.getMessage(), e);
+                }
+                lastFailure = e.getMessage();
+            }
+        }
     }
 
     Optional<Commit> find(long version) {
-        return table.reading(() -> stat(version).map(file -> Commit.read(table, file)));
+        return besideCleanup(() -> stat(version).map(file -> Commit.read(table, file)));
     }
 
     long oldestVersion() {
@@ -108,10 +151,14 @@ final class DeltaLog {
                 : Optional.empty();
     }
 
-    /** Kernel would read the commits after the checkpoint one by one. */
     private Latest load() {
+        return load(Optional.empty());
+    }
+
+    /** Kernel would read the commits after the checkpoint one by one. */
+    private Latest load(Optional<Long> version) {
         Kernel kernel = new Kernel(table);
-        LogSegment segment = kernel.segment(Optional.empty());
+        LogSegment segment = kernel.segment(version);
         // Its tag is taken first, so that the next look notices a table that takes this one's place meanwhile.
         ObjectInfo last = kernel.log().describe(table.commit(segment.getVersion()));
         Stream<ObjectInfo> earlier = segment.getDeltas().stream()
@@ -196,12 +243,27 @@ final class DeltaLog {
                 files, files.stream().mapToLong(ObjectInfo::size).max().orElse(0), file -> Commit.read(table, file));
     }
 
-    /** Consecutive commits between two versions. A bucket tells in one request, while a local folder would be listed whole. */
-    private List<ObjectInfo> files(long first, long last) {
+    /** The consecutive commits that end with one version, back to another at most. */
+    private List<ObjectInfo> lastUnbroken(long first, long last) {
+        // A local folder would be listed whole.
         if (Locations.isFileUri(table.place())) {
             List<ObjectInfo> later = probeAfter(first, last);
-            return Stream.concat(stat(first).stream(), later.stream()).toList();
+            if (later.size() == last - first) {
+                return Stream.concat(stat(first).stream(), later.stream()).toList();
+            }
         }
+        List<ObjectInfo> files = listedFrom(first)
+                .takeWhile(file -> Commit.versionOf(file) <= last)
+                .toList();
+        int start = files.size();
+        while (start > 0 && Commit.versionOf(files.get(start - 1)) == last - (files.size() - start)) {
+            start--;
+        }
+        return files.subList(start, files.size());
+    }
+
+    /** A bucket's commits between two versions, or none if they have a hole. */
+    private List<ObjectInfo> files(long first, long last) {
         List<ObjectInfo> files = listedFrom(first)
                 .takeWhile(file -> Commit.versionOf(file) <= last)
                 .toList();

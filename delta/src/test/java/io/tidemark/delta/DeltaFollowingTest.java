@@ -33,7 +33,9 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceName;
@@ -51,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,7 +103,13 @@ class DeltaFollowingTest {
     private long version = -1;
 
     @BeforeEach
-    void start() {
+    void create() {
+        start();
+        write("a", 0, 1, 2);
+        commit(protocol("", ""), metadata("first"), action("add", "a"));
+    }
+
+    private void start() {
         node = new NodeContext(
                         scheduler, store, cache, (_, message, _) -> server.handle(message), metrics, Settings.DEFAULT)
                 .following(sources(store));
@@ -113,8 +122,6 @@ class DeltaFollowingTest {
         worker = new Worker(node, "worker", 2);
         server.start();
         worker.start();
-        write("a", 0, 1, 2);
-        commit(protocol("", ""), metadata("first"), action("add", "a"));
     }
 
     @AfterEach
@@ -159,8 +166,8 @@ class DeltaFollowingTest {
         write("b", 3);
         commit(action("remove", "vacuumed"), action("add", "b"));
         checkpoint(List.of("b"), false);
-        for (int old = 0; logCleaned && old < version; old++) {
-            store.delete(List.of(PLACE + "_delta_log/%020d.json".formatted(old)));
+        if (logCleaned) {
+            cleanLog();
         }
         for (int id = 4; id < 7; id++) {
             write("c" + id, id);
@@ -173,6 +180,68 @@ class DeltaFollowingTest {
         assertThat(server.table("t").snapshots().values())
                 .extracting(Snapshot::id)
                 .endsWith(0L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void everyWholeVersionIsFollowedHoweverManyBrokenOnesLieBetween() {
+        follow();
+        List<Long> whole = new ArrayList<>(List.of(0L));
+        whileStopped(() -> {
+            for (int round = 0; round < 6; round++) {
+                String broken = round % 2 == 0 ? "vacuumed" + round : "s3://other/" + round;
+                commit(action("add", broken));
+                IntStream.range(0, round).forEach(_ -> commit("{\"commitInfo\":{}}"));
+                commit(action("remove", broken));
+                whole.add(version);
+            }
+        });
+        assertThat(followedVersions()).isEqualTo(whole);
+    }
+
+    @Test
+    void afterAHoleEveryVersionFromTheCheckpointOnIsFollowedButThoseWithAnUnknownFeature() {
+        follow();
+        whileStopped(() -> {
+            IntStream.range(0, 3).forEach(_ -> commit("{\"commitInfo\":{}}"));
+            checkpoint(List.of("a"), false);
+            cleanLog();
+            commit(metadata("first"));
+            commit(protocol("someday", "someday"));
+            commit("{\"commitInfo\":{}}");
+            commit(protocol("", ""));
+            IntStream.range(0, 1_100).forEach(_ -> commit("{\"commitInfo\":{}}"));
+        });
+        assertThat(followedVersions()).startsWith(0L, 3L, 4L, 7L, 8L).hasSize(1_104);
+    }
+
+    @Test
+    void aReadOfTheLatestStartsAgainIfAVacuumTakesItsFile() {
+        follow();
+        write("b", 3);
+        commit(action("remove", "a"), action("add", "b"));
+        store.delete(List.of(PLACE + "a"));
+        try (Answer answer = server.reader("t").scan(ReadOptions.LATEST)) {
+            assertThat(answer.next()[0]).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void aLookOutlastsACleanupOfTheLog() {
+        IntStream.range(0, 3).forEach(_ -> commit("{\"commitInfo\":{}}"));
+        AtomicBoolean cleaned = new AtomicBoolean();
+        ObjectStore racing = new ForwardingStore(store) {
+            @Override
+            public void read(Slice slice, String etag, byte[] target, int targetOffset) {
+                if (slice.location().endsWith("0.json") && !cleaned.getAndSet(true)) {
+                    checkpoint(List.of("a"), false);
+                    cleanLog();
+                }
+                super.read(slice, etag, target, targetOffset);
+            }
+        };
+        assertThat(sources(racing).look(SourceName.ofDelta(PLACE)).current().id())
+                .isEqualTo(3);
+        assertThat(cleaned).isTrue();
     }
 
     @Test
@@ -424,6 +493,25 @@ class DeltaFollowingTest {
 
     private Sources sources(ObjectStore seen) {
         return new DeltaSources(Sources.NONE, seen, policy, scheduler, cache);
+    }
+
+    private void whileStopped(Runnable work) {
+        worker.close();
+        server.close();
+        work.run();
+        start();
+    }
+
+    private List<Long> followedVersions() {
+        server.source("t").catchUp();
+        return server.table("t").snapshots().values().stream().map(Snapshot::id).toList();
+    }
+
+    /** Leaves the latest commit. */
+    private void cleanLog() {
+        for (int old = 0; old < version; old++) {
+            store.delete(List.of(PLACE + "_delta_log/%020d.json".formatted(old)));
+        }
     }
 
     private void follow() {

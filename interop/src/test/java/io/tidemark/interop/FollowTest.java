@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
@@ -1355,9 +1356,13 @@ class FollowTest {
 
     /** As Spark asks, which names the snapshot that it has loaded. */
     private int filesPlanned(long snapshot, String column, String json) throws IOException {
+        return filesPlanned(snapshot, true, column, json);
+    }
+
+    private int filesPlanned(long snapshot, boolean itsOwnSchema, String column, String json) throws IOException {
         String body = """
-                {"snapshot-id": %d, "use-snapshot-schema": true, "filter": {"type": "eq", "term": "%s", "value": %s}}
-                """.formatted(snapshot, column, json);
+                {"snapshot-id": %d, "use-snapshot-schema": %b, "filter": {"type": "eq", "term": "%s", "value": %s}}
+                """.formatted(snapshot, itsOwnSchema, column, json);
         try (HttpClient http = HttpClient.newHttpClient()) {
             HttpRequest request = HttpRequest.newBuilder(
                             URI.create(cluster.url(0) + "/iceberg/v1/namespaces/default/tables/" + name + "/plan"))
@@ -1553,6 +1558,34 @@ class FollowTest {
         checkAt(oldestKept);
         checkAt(next);
         assertThat(cluster.client.table(name).info().follows().problem()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aWritersFastClockCostsNoSnapshotAndNoPlan(int version) throws IOException {
+        create(version);
+        append(0, 1, "north");
+        long first = current();
+        append(1, 2, "north");
+        long reached = current();
+        publish(
+                name,
+                1,
+                Pattern.compile("(?<=-ms\":)[0-9]+")
+                        .matcher(metadataText())
+                        .replaceAll(time -> String.valueOf(Long.parseLong(time.group()) + 3_600_000)));
+        cluster.client.follow(name, "folders", "db." + name, null);
+        assertThat(filesPlanned(first, false, "id", "0")).isOne();
+
+        append(2, 3, "north");
+        long next = current();
+        append(3, 4, "north");
+        source.expireSnapshots()
+                .expireSnapshotId(first)
+                .expireSnapshotId(reached)
+                .commit();
+        publish(name, 2, metadataText());
+        assertThat(cluster.scan(name, Read.latest().atSnapshot(next))).hasSize(3);
     }
 
     @Test

@@ -266,8 +266,21 @@ public final class Follower {
         if (term.confirmedState().retainedLives(location).findAny().isEmpty()) {
             return;
         }
-        SourceHead head = (Following.lacksDeletes(term.state()) ? beginAnew() : awaitRun(PATIENCE)).head;
+        SourceHead head = awaitRun(Following.lacksDeletes(term.state()) ? LONGEST_WAIT_FOR_AN_INDEX : PATIENCE).head;
+        if (Following.lacksDeletes(term.state())) {
+            int behind = new Lineage(head, term.state()).pending().size();
+            for (; behind > 0 && Following.lacksDeletes(term.state()) && isMissed(location); behind--) {
+                head = beginAnew().head;
+            }
+        }
         new RemovalInquiry(term.node(), term.state()).prove(location, head).ifPresent(proof -> proof.expire(term));
+    }
+
+    /** Whether the table's latest instant has this file, and this server cannot see it either. */
+    private boolean isMissed(String location) {
+        TableState state = term.state();
+        return state.retainedLives(location).anyMatch(file -> !file.removed())
+                && !new RemovedFile(term.node().store(), state, location).isAsFollowed();
     }
 
     private Reached beginAnew() {
@@ -346,7 +359,7 @@ public final class Follower {
             if (e.code() == ErrorCode.TOO_LARGE && following().position() == null) {
                 throw e;
             }
-            throw (Mirror.liesInSource(e) ? ErrorCode.NOT_READY : ErrorCode.REFUSED).error(behind(e.getMessage()), e);
+            throw (Mirror.mayLast(e) ? ErrorCode.NOT_READY : ErrorCode.REFUSED).error(behind(e.getMessage()), e);
         } catch (RuntimeException bug) {
             LOG.error("Following {} failed", following().source(), bug);
             report(bug.toString());
@@ -354,7 +367,7 @@ public final class Follower {
         }
     }
 
-    /** The source's cleanup may take the files of what was its current snapshot, so a failure counts only if it stays. */
+    /** The source's cleanup may take the files of what was its current snapshot, or an old part of its log, so a failure counts only if it stays. */
     private SourceHead reachCurrent() {
         SourceHead head = look();
         if (stuck instanceof Stuck last) {
@@ -365,6 +378,7 @@ public final class Follower {
         }
         stuck = null;
         String lastFailure = "";
+        boolean triedBefore = false;
         for (int attempt = 1; ; attempt++) {
             long startNanos = term.scheduler().nanoTime();
             try {
@@ -376,7 +390,10 @@ public final class Follower {
                 }
                 long tried = head.current().id();
                 head = look();
-                if (Mirror.liesInSource(e) && (tried == head.current().id() || lastFailure.equals(e.getMessage()))) {
+                boolean unchanged = tried == head.current().id();
+                if (Mirror.mayLast(e)
+                        && ((unchanged && (triedBefore || e.code() == ErrorCode.TOO_LARGE))
+                                || lastFailure.equals(e.getMessage()))) {
                     stuck = new Stuck(
                             tried,
                             e,
@@ -389,6 +406,7 @@ public final class Follower {
                             "The source changes faster than it can be read. " + e.getMessage(), e);
                 }
                 lastFailure = e.getMessage();
+                triedBefore = unchanged;
             }
         }
     }

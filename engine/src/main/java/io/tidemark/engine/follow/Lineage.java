@@ -2,33 +2,54 @@ package io.tidemark.engine.follow;
 
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceHead.Logged;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
+import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Which snapshots have been on the source's main branch since the last one followed. Writers' clocks choose only which
  * snapshots get an instant, never what an instant holds.
  */
-record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMillis) {
+record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMillis, Collection<Snapshot> followed) {
+    /** Iceberg refuses the commit of a writer whose clock is further behind. */
+    private static final long MOST_SKEW_MILLIS = 60_000;
+
+    /** For a table that has a position. */
+    Lineage(SourceHead head, TableState state) {
+        this(
+                head,
+                Objects.requireNonNull(Objects.requireNonNull(state.following()).position()),
+                state.snapshots().lastEntry().getValue().timeMillis(),
+                state.snapshots().values());
+    }
+
     static Turn current(SourceHead head) {
         return new Turn(head.current(), head.log().getLast().sinceMillis(), true);
     }
 
     /** Oldest first, and ending with the current snapshot. Empty if the table is up to date. */
     List<Turn> pending() {
-        return head.after(position)
-                .map(line -> line.stream()
-                        .map(snapshot -> new Turn(
-                                snapshot,
-                                snapshot.timeMillis(),
-                                snapshot.equals(line.getFirst()) && snapshot.parentId() != position.id()))
-                        .toList())
-                .orElseGet(this::byLog);
+        return head.after(position).map(this::inLine).orElseGet(this::byLog);
+    }
+
+    private List<Turn> inLine(List<SourceSnapshot> line) {
+        List<Turn> turns = new ArrayList<>();
+        SourceSnapshot previous = position;
+        for (SourceSnapshot snapshot : line) {
+            turns.add(new Turn(snapshot, snapshot.timeMillis(), snapshot.parentId() != previous.id()));
+            previous = snapshot;
+        }
+        return turns;
     }
 
     private List<Turn> byLog() {
@@ -37,9 +58,7 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         if (known == log.size() - 1) {
             return List.of();
         }
-        int first = known >= 0
-                ? known + 1
-                : Math.min(log.size() - 1, lastIndex(log, entry -> entry.sinceMillis() < positionSinceMillis) + 1);
+        int first = known >= 0 ? known + 1 : firstAfterPosition(log);
         Set<Long> placed = new HashSet<>(Set.of(position.id()));
         log.forEach(entry -> placed.add(entry.snapshotId()));
         List<Turn> turns = new ArrayList<>();
@@ -63,6 +82,42 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         return turns;
     }
 
+    /** For a log that no longer has the position. The clock of its writer may have been ahead, so times alone would skip entries. */
+    private int firstAfterPosition(List<Logged> log) {
+        int byTime = Math.min(log.size() - 1, lastIndex(log, entry -> entry.sinceMillis() < positionSinceMillis) + 1);
+        Set<Long> later = laterAncestors();
+        return IntStream.range(0, byTime)
+                .filter(index -> later.contains(log.get(index).snapshotId()))
+                .findFirst()
+                .orElse(byTime);
+    }
+
+    /** The ids of the current snapshot and its ancestors, back to those that were made before the position. */
+    private Set<Long> laterAncestors() {
+        Set<Long> met = followed.stream().map(Snapshot::id).collect(Collectors.toCollection(HashSet::new));
+        met.add(position.parentId());
+        List<SourceSnapshot> line = new ArrayList<>();
+        for (SourceSnapshot next = head.current();
+                next != null && met.add(next.id());
+                next = head.find(next.parentId()).orElse(null)) {
+            line.add(next);
+        }
+        boolean descends = !line.isEmpty()
+                && position.id() != SourceSnapshot.NO_ID
+                && line.getLast().parentId() == position.id();
+        return line.stream()
+                .takeWhile(snapshot -> descends || isLater(snapshot, MOST_SKEW_MILLIS))
+                .map(SourceSnapshot::id)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isLater(SourceSnapshot snapshot, long skewMillis) {
+        long sequence = head.sequenceOf(snapshot);
+        return sequence > 0 && position.id() != SourceSnapshot.NO_ID
+                ? sequence > head.sequenceOf(position)
+                : snapshot.timeMillis() + skewMillis > position.timeMillis();
+    }
+
     /** An empty source has no log, and only the time of its last change of any kind. */
     private boolean isPosition(Logged entry) {
         return entry.snapshotId() == position.id()
@@ -73,8 +128,8 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
     private List<SourceSnapshot> withUnplacedAncestors(SourceSnapshot snapshot, Set<Long> placed, boolean logged) {
         List<SourceSnapshot> newestFirst = new ArrayList<>(List.of(snapshot));
         while (placed.add(newestFirst.getLast().parentId())) {
-            Optional<SourceSnapshot> parent = head.find(newestFirst.getLast().parentId())
-                    .filter(found -> logged || found.timeMillis() > position.timeMillis());
+            Optional<SourceSnapshot> parent =
+                    head.find(newestFirst.getLast().parentId()).filter(found -> logged || isLater(found, 0));
             if (parent.isEmpty()) {
                 break;
             }

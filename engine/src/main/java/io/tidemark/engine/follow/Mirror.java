@@ -58,9 +58,6 @@ final class Mirror {
     private static final int FILES_LOOKED_AT_AT_ONCE = 1 << 18;
     private static final int QUICK_FOOTERS = 256;
 
-    /** Each try reads the whole list of files. After this many, only the newest snapshot is likely to last long enough. */
-    private static final int MOST_TRIES_OF_OLD_SNAPSHOTS = 4;
-
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
@@ -73,9 +70,6 @@ final class Mirror {
 
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
-
-    /** How often it has passed over snapshots since it last followed one by its changes. */
-    private int timesOutrun;
 
     /** The columns of the equality deletes in the last round that had any, if they took a long read with no index. */
     private volatile Set<List<Integer>> costlyKeys = Set.of();
@@ -105,14 +99,12 @@ final class Mirror {
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
     void reach(SourceHead head) {
         SourceSnapshot position = Objects.requireNonNull(position());
-        long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
-        List<Turn> pending = new ArrayList<>(new Lineage(head, position, sinceMillis).pending());
         // What changed says nothing of files that have moved, or that are now read by other rules.
-        if (position.id() != SourceSnapshot.NO_ID && !(head.stillHas(position) && head.bindsAsAt(position))) {
-            head.find(position.id()).ifPresent(again -> pending.addFirst(new Turn(again, sinceMillis, false)));
-            resume(head, pending);
+        boolean stale = position.id() != SourceSnapshot.NO_ID && !(head.stillHas(position) && head.bindsAsAt(position));
+        List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
+        if (stale) {
+            resume(head, pending, Set.of());
         }
-        timesOutrun = pending.isEmpty() ? 0 : timesOutrun;
         int mostSteps = MOST_STEPS;
         while (!pending.isEmpty()) {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
@@ -120,18 +112,16 @@ final class Mirror {
             try {
                 followed = advance(head, steps, pending);
             } catch (TidemarkException e) {
-                if (!liesInSource(e)) {
+                if (!mayLast(e)) {
                     throw e;
                 }
                 followed = 0;
             }
-            timesOutrun = followed > 0 ? 0 : timesOutrun;
+
             pending.subList(0, followed).clear();
-            if (followed == 0) {
-                mostSteps = Math.ceilDiv(steps.size(), 2);
-                if (steps.size() == 1) {
-                    resume(head, pending);
-                }
+            mostSteps = followed == 0 ? Math.ceilDiv(steps.size(), 2) : Math.min(MOST_STEPS, 2 * mostSteps);
+            if (followed == 0 && steps.size() == 1) {
+                resume(head, pending, Set.of());
             }
         }
     }
@@ -153,37 +143,59 @@ final class Mirror {
 
     /**
      * Takes the current snapshot in. If its equality deletes would cost a long read of the key columns, it leaves them out, since
-     * the build of an index is about to read those too.
+     * the build of an index is about to read those too. A table that still lacks those deletes begins again at its next snapshot.
      */
     void takeIn(SourceHead head) {
         mayDefer = Follower.isAtLevel4(term.state());
         try {
-            if (!resumeTakeIn(head)) {
+            if (position() != null) {
+                beginAnew(head);
+            } else if (!resumeTakeIn(head)) {
+                passing.end();
                 reconcile(head, Lineage.current(head));
             }
         } finally {
             mayDefer = false;
+            passing.end();
         }
     }
 
-    /** Brings what {@link #takeIn} left out, or begins again at the current snapshot if the source no longer has that. */
+    /** A comparison opens no file that the table has, so it would not notice those that a snapshot lacks. */
+    private void beginAnew(SourceHead head) {
+        List<Turn> pending = pendingAfter(head);
+        Survivors survivors = new Survivors(workers, term.node().store(), layoutOf(head), pending);
+        for (int place = 0;
+                pending.size() > 1 && survivors.missingFileOf(place).orElse(null) instanceof String location;
+                place++) {
+            passing.noteMissing(location);
+            pending.removeFirst();
+        }
+        resume(head, pending, Set.of());
+    }
+
+    /** Brings what {@link #takeIn} left out, or begins again at a later snapshot if the source no longer has that. */
     void applyFirstDeletes(SourceHead head) {
-        Snapshot first = term.state().snapshots().lastEntry().getValue();
-        SourceSnapshot position = Objects.requireNonNull(position());
-        lookAhead(head, position, new Lineage(head, position, first.timeMillis()).pending());
-        if (first.id() != head.current().id()
-                && head.find(first.id()).orElse(null) instanceof SourceSnapshot taken
-                && passing.tryFirst(taken.id(), () -> reconcile(head, new Turn(taken, first.timeMillis(), false)))
-                        .isEmpty()) {
-            return;
-        }
-        reconcile(head, Lineage.current(head));
+        lookAhead(head, Objects.requireNonNull(position()), pendingAfter(head));
+        resume(head, pendingFromPosition(head), Set.of());
     }
 
-    /** It goes straight to the current snapshot, since those before it would need the files' dead rows. */
+    /** The snapshots that it has followed would need the files' dead rows, so only the last of them is followed again. */
     void retake(SourceHead head, Set<Long> fileIds) {
-        reconcile(head, Lineage.current(head), entriesOf(head.current(), layoutOf(head)), fileIds);
+        resume(head, pendingFromPosition(head), fileIds);
         expireEarlierSnapshots();
+    }
+
+    private List<Turn> pendingAfter(SourceHead head) {
+        return new ArrayList<>(new Lineage(head, term.state()).pending());
+    }
+
+    /** Beginning with the snapshot that the table is at, if the source still has it. */
+    private List<Turn> pendingFromPosition(SourceHead head) {
+        Snapshot last = term.state().snapshots().lastEntry().getValue();
+        List<Turn> pending = pendingAfter(head);
+        (pending.isEmpty() ? Optional.of(head.current()) : head.find(last.id()))
+                .ifPresent(again -> pending.addFirst(new Turn(again, last.timeMillis(), false)));
+        return pending;
     }
 
     /** For a table that has reached the current snapshot. */
@@ -240,38 +252,44 @@ final class Mirror {
         return head.layout(Objects.requireNonNull(term.state().following()).spelled());
     }
 
-    /** Compares the table with the first of these snapshots that can be read, and takes it and those before off the list. */
-    private void resume(SourceHead head, List<Turn> pending) {
-        if (timesOutrun >= MOST_TRIES_OF_OLD_SNAPSHOTS && pending.size() > 1) {
-            pending.subList(0, pending.size() - 1).clear();
-            pending.set(0, pending.getFirst().withGap());
-        }
-        for (int tries = 1; pending.size() > 1; tries++) {
-            Turn turn = pending.removeFirst();
-            Optional<TidemarkException> failure =
-                    passing.tryFirst(turn.snapshot().id(), () -> reconcile(head, turn));
-            if (failure.isEmpty()) {
-                return;
+    /**
+     * Compares the table with the first of these snapshots that can be read, and takes it and those before off the list.
+     *
+     * @param changed the ids of files to take in afresh
+     */
+    private void resume(SourceHead head, List<Turn> pending, Set<Long> changed) {
+        Survivors survivors = new Survivors(workers, term.node().store(), layoutOf(head), pending);
+        passing.keepOnly(pending.stream().map(turn -> turn.snapshot().id()).collect(Collectors.toSet()));
+        List<String> reasons = new ArrayList<>();
+        try {
+            for (int place = 0; !pending.isEmpty() && place == reasons.size(); place++) {
+                Turn turn = place == 0
+                        ? pending.removeFirst()
+                        : pending.removeFirst().withGap();
+                Runnable follow = () -> reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), changed);
+                if (pending.isEmpty()) {
+                    passing.tryLast(turn.snapshot().id(), follow);
+                } else if (place > 0 && survivors.missingFileOf(place).orElse(null) instanceof String location) {
+                    passing.noteMissing(location);
+                    reasons.add(location + " is missing");
+                } else {
+                    passing.tryFirst(turn.snapshot().id(), follow).ifPresent(why -> reasons.add(why.getMessage()));
+                }
             }
-            LOG.info(
-                    "Table {} passes over snapshots of its source. {}",
-                    term.state().name(),
-                    failure.get().getMessage());
-            timesOutrun += tries == 1 ? 1 : 0;
-            Survivors survivors = new Survivors(workers, term.node().store(), layoutOf(head), List.copyOf(pending));
-            pending.subList(
-                            0,
-                            tries < MOST_TRIES_OF_OLD_SNAPSHOTS
-                                    ? survivors.firstWhole()
-                                    : survivors.firstNotDescendedFrom(turn))
-                    .clear();
-            pending.set(0, pending.getFirst().withGap());
+        } finally {
+            passing.end();
         }
-        reconcile(head, pending.removeFirst());
+        if (!reasons.isEmpty()) {
+            LOG.info(
+                    "Table {} passes over snapshots of its source, {} in all. {}",
+                    term.state().name(),
+                    reasons.size(),
+                    reasons.getFirst());
+        }
     }
 
-    /** Whether trying again at once would meet the same error. */
-    static boolean liesInSource(TidemarkException e) {
+    /** Whether trying again at once could meet the same error. It does not say whose fault that is. */
+    static boolean mayLast(TidemarkException e) {
         return e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.REFUSED;
     }
 
@@ -654,6 +672,7 @@ final class Mirror {
     }
 
     private void record(Round round, SnapshotsFollowed change) {
+        passing.confirm();
         term.record(change);
         earlierTry = null;
         footers.clear();

@@ -1,64 +1,141 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** Decides when a snapshot that cannot be followed is left out. That is final, so a brief denial is not enough. */
+/**
+ * Decides when a snapshot that cannot be followed is left out. That is final once a later one is recorded, so it takes proof that the
+ * fault is the snapshot's own, or else a failure of that very snapshot which has lasted.
+ */
 final class PassingOver {
-    private static final Duration PATIENCE_WITH_A_DENIAL = Duration.ofMinutes(1);
-
-    private record Denial(long snapshotId, long sinceNanos) {}
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final int LOOKS_AT_ONCE = 32;
 
     private final ObjectStore store;
     private final Scheduler scheduler;
-    private @Nullable Denial denial;
+    private final Map<Long, Long> failingSinceNanos = new HashMap<>();
+
+    /** Each try reads a whole list of files, so a snapshot is not tried again while an earlier one shows that its reason stands. */
+    private final Map<Long, TidemarkException> leftOut = new HashMap<>();
+
+    private final Set<String> standingReasons = new HashSet<>();
+    private final Set<String> missing = new TreeSet<>();
 
     PassingOver(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
     }
 
+    /** After it has gone through some snapshots, oldest first. The next pass needs evidence of its own. */
+    void end() {
+        standingReasons.clear();
+        missing.clear();
+    }
+
     /** Returns why the snapshot is to be left out, or nothing if it was followed. Throws a failure that may pass. */
     Optional<TidemarkException> tryFirst(long snapshotId, Runnable follow) {
+        if (leftOut.get(snapshotId) instanceof TidemarkException earlier
+                && standingReasons.contains(reasonOf(earlier))) {
+            return Optional.of(earlier);
+        }
+        // The source's cleanup may have taken what the first try chose to read, and left another way to the snapshot.
         for (boolean first = true; ; first = false) {
             try {
-                follow.run();
+                tryLast(snapshotId, follow);
                 return Optional.empty();
-            } catch (DamagedObjectException damage) {
-                if (isDenied(damage.location()) && !hasLasted(snapshotId)) {
-                    throw damage;
-                }
-                // A denial may have ended just before this server looked.
-                if (!first) {
-                    return Optional.of(damage);
-                }
             } catch (TidemarkException e) {
-                if (!Mirror.liesInSource(e)) {
+                if (!Mirror.mayLast(e)) {
                     throw e;
                 }
-                return Optional.of(e);
+                if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId)))) {
+                    standingReasons.add(reasonOf(e));
+                    leftOut.put(snapshotId, e);
+                    return Optional.of(e);
+                }
+                if (!first) {
+                    throw e;
+                }
             }
         }
     }
 
-    private boolean isDenied(String location) {
+    /** For a snapshot that has no successor yet. The time for which it fails counts once it has one. */
+    void tryLast(long snapshotId, Runnable follow) {
         try {
-            store.stat(location);
-            return false;
-        } catch (DamagedObjectException denied) {
-            return true;
+            follow.run();
+        } catch (TidemarkException e) {
+            if (Mirror.mayLast(e)) {
+                failingSinceNanos.putIfAbsent(snapshotId, scheduler.nanoTime());
+            }
+            throw e;
         }
     }
 
-    private boolean hasLasted(long snapshotId) {
-        if (denial == null || denial.snapshotId() != snapshotId) {
-            denial = new Denial(snapshotId, scheduler.nanoTime());
+    /** A snapshot is left out untried, since it needs this object. */
+    void noteMissing(String location) {
+        missing.add(location);
+    }
+
+    /** Once a later snapshot has been read, and before it is recorded. A mount that was away made every file look deleted. */
+    void confirm() {
+        List<String> locations = List.copyOf(missing);
+
+        if (!locations.isEmpty()
+                && scheduler.map(locations, LOOKS_AT_ONCE, this::presenceOf).contains(Presence.THERE)) {
+            throw ErrorCode.REFUSED.error("Files of the source that were missing are there again");
         }
-        return scheduler.since(denial.sinceNanos()).compareTo(PATIENCE_WITH_A_DENIAL) >= 0;
+    }
+
+    /** Forgets the snapshots that are no longer to be followed. */
+    void keepOnly(Set<Long> snapshotIds) {
+        failingSinceNanos.keySet().retainAll(snapshotIds);
+        leftOut.keySet().retainAll(snapshotIds);
+    }
+
+    /** A denial, a full heap, an object of our own and one worker's view of the lake all say nothing about a snapshot. */
+    private boolean isProof(TidemarkException failure) {
+        if (StoreFault.behind(failure).isPresent()) {
+            return false;
+        }
+        if (!(failure instanceof DamagedObjectException damage)) {
+            return failure.code() == ErrorCode.INVALID;
+        }
+        if (!Locations.isUri(damage.location()) || damage.problem().startsWith("it has changed")) {
+            return false;
+        }
+        Presence presence = presenceOf(damage.location());
+        if (presence == Presence.MISSING) {
+            noteMissing(damage.location());
+            return true;
+        }
+        return presence == Presence.THERE && !(damage instanceof MissingObjectException);
+    }
+
+    private Presence presenceOf(String location) {
+        return Presence.of(store, location);
+    }
+
+    private boolean hasLasted(long snapshotId) {
+        return failingSinceNanos.get(snapshotId) instanceof Long since
+                && scheduler.since(since).compareTo(PATIENCE) >= 0;
+    }
+
+    private static String reasonOf(TidemarkException failure) {
+        // That message names the free heap, which varies.
+        return failure.code() == ErrorCode.TOO_LARGE ? failure.code().name() : failure.getMessage();
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.parquet.ParquetSource;
@@ -19,17 +18,14 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
 
     /** Throws {@code refused} while the lake cannot tell. */
     boolean isGone(SourceHead head) {
-        List<DataFile> lives = state.retainedLives(location).toList();
-        boolean listed = lives.stream().anyMatch(file -> isInAListedSnapshot(file, head));
-        try {
-            if (store.stat(location).orElse(null) instanceof ObjectInfo found) {
-                return lives.stream().anyMatch(file -> isOther(file.source(), found));
-            }
-        } catch (DamagedObjectException denial) {
-            // Without the right to list, a store answers with a denial for what has been deleted.
-            if (listed) {
-                throw unknown(denial.getMessage());
-            }
+        boolean listed = state.retainedLives(location).anyMatch(file -> isInAListedSnapshot(file, head));
+        Presence presence = Presence.of(store, location);
+        if (presence == Presence.THERE) {
+            return store.stat(location).filter(this::isReplacedBy).isPresent();
+        }
+        // Without the right to list, a store answers with a denial for what has been deleted.
+        if (presence == Presence.DENIED && listed) {
+            throw unknown("Access to it is denied.");
         }
         List<DataFile> current =
                 state.filesAt(state.instant()).limit(MOST_WITNESSES).toList();
@@ -37,6 +33,15 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
             throw unknown("No file of its current snapshot shows that its store is there.");
         }
         return true;
+    }
+
+    boolean isAsFollowed() {
+        return Presence.of(store, location) == Presence.THERE
+                && store.stat(location).filter(found -> !isReplacedBy(found)).isPresent();
+    }
+
+    private boolean isReplacedBy(ObjectInfo found) {
+        return state.retainedLives(location).anyMatch(file -> isOther(file.source(), found));
     }
 
     private boolean isInAListedSnapshot(DataFile file, SourceHead head) {
@@ -50,11 +55,7 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
     }
 
     private boolean isThere(DataFile file) {
-        try {
-            return store.stat(file.source().location()).isPresent();
-        } catch (DamagedObjectException denial) {
-            return false;
-        }
+        return Presence.of(store, file.source().location()) == Presence.THERE;
     }
 
     private RuntimeException unknown(String why) {

@@ -46,7 +46,7 @@ final class ReusedNames {
             head.namesEverReused().forEach(name -> names.putIfAbsent(name, new Reuse(idOf(name, head), ANY, ANY)));
         }
         if (position.id() != head.current().id() && !head.namesEverReused().isEmpty()) {
-            new Lineage(head, position, state.snapshots().lastEntry().getValue().timeMillis())
+            new Lineage(head, state)
                     .pending().stream()
                             .flatMap(turn -> head
                                     .namesReusedSince(turn.snapshot().id())

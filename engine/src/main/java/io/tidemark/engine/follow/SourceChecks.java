@@ -178,7 +178,7 @@ final class SourceChecks {
             try {
                 expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, lastTime);
             } catch (TidemarkException e) {
-                if (Mirror.liesInSource(e)) {
+                if (Mirror.mayLast(e)) {
                     workOnHistory = workOnHistory.plus(pauseAfterFailure);
                 }
                 throw e;

@@ -59,7 +59,7 @@ public final class SourceComparison {
         try {
             return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth));
         } catch (TidemarkException e) {
-            if (Mirror.liesInSource(e) && (wasVacuumed(id, e) || look().find(id).isEmpty())) {
+            if (Mirror.mayLast(e) && (wasVacuumed(id, e) || look().find(id).isEmpty())) {
                 return Optional.empty();
             }
             throw e;

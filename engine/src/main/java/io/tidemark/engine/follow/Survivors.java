@@ -3,69 +3,120 @@ package io.tidemark.engine.follow;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Where to try next among the snapshots after one that could not be read.
- *
- * @param turns oldest first, and ending with the current snapshot
+ * Tells which of some snapshots need a file that the source has deleted, without the whole list of each. It goes by what they changed,
+ * so it finds nothing across a change that cannot be read, and those snapshots have to be tried.
  */
-record Survivors(Workers workers, ObjectStore store, String layout, List<Turn> turns) {
+final class Survivors {
     private static final int MOST_STEPS = 128;
-    private static final int LOOKS_AT_ONCE = 32;
+    private static final int LOOKS_AT_ONCE = 64;
 
-    /** It walks back from the newest, since a snapshot is whole if the next one is, and the files that it dropped are still there. */
-    int firstWhole() {
-        int whole = turns.size() - 1;
-        int steps = Math.min(MOST_STEPS, whole);
-        while (steps > 0) {
-            if (lostNothing(turns.subList(whole - steps, whole + 1))) {
-                whole -= steps;
-                steps = Math.min(steps, whole);
-            } else {
-                steps /= 2;
+    private final Workers workers;
+    private final ObjectStore store;
+    private final String layout;
+    private final List<Turn> turns;
+
+    /** By place among the turns, one of the files that the snapshot lacks. */
+    private final Map<Integer, String> lacks = new HashMap<>();
+
+    private int surveyedThrough = -1;
+
+    /** @param turns oldest first */
+    Survivors(Workers workers, ObjectStore store, String layout, List<Turn> turns) {
+        this.workers = workers;
+        this.store = store;
+        this.layout = layout;
+        this.turns = List.copyOf(turns);
+    }
+
+    /** Ask in order. */
+    Optional<String> missingFileOf(int place) {
+        if (place > surveyedThrough) {
+            surveyFrom(place);
+        }
+        return Optional.ofNullable(lacks.get(place));
+    }
+
+    private void surveyFrom(int first) {
+        Map<String, Integer> addedAt = new TreeMap<>();
+        Set<String> met = new HashSet<>();
+        int place = first;
+        for (int steps = 1; steps > 0 && place < turns.size() - 1; ) {
+            List<Difference> changes = changes(place, Math.min(turns.size() - 1, place + steps));
+            steps = changes.isEmpty() ? steps / 2 : Math.min(MOST_STEPS, 2 * steps);
+            Set<String> missing = missingIn(changes);
+            for (Difference change : changes) {
+                place++;
+                for (SourceFile file : change.removed()) {
+                    if (addedAt.remove(file.location()) instanceof Integer added) {
+                        noteLack(added, place, file.location());
+                    } else if (missing.contains(file.location()) && met.add(file.location())) {
+                        noteLack(first, place, file.location());
+                    }
+                }
+                for (SourceFile file : change.added()) {
+                    if (missing.contains(file.location())) {
+                        addedAt.putIfAbsent(file.location(), place);
+                        met.add(file.location());
+                    }
+                }
             }
         }
-        return whole;
+        surveyedThrough = place;
+        addedAt.forEach((location, added) -> noteLack(added, surveyedThrough + 1, location));
     }
 
-    int firstNotDescendedFrom(Turn failed) {
-        int first = 0;
-        for (Turn parent = failed;
-                first < turns.size() - 1
-                        && turns.get(first).snapshot().parentId()
-                                == parent.snapshot().id();
-                first++) {
-            parent = turns.get(first);
+    private void noteLack(int from, int to, String location) {
+        for (int place = from; place < to; place++) {
+            lacks.putIfAbsent(place, location);
         }
-        return first;
     }
 
-    private boolean lostNothing(List<Turn> some) {
+    private List<Difference> changes(int from, int to) {
         try {
-            List<Difference> changes = workers.run(
+            return workers.run(
                             new FindChanges(
-                                    layout, some.stream().map(Turn::snapshot).toList()),
+                                    layout,
+                                    turns.subList(from, to + 1).stream()
+                                            .map(Turn::snapshot)
+                                            .toList()),
                             true)
                     .list();
-            return changes.size() == some.size() - 1 && changes.stream().allMatch(this::leftItsFiles);
         } catch (TidemarkException e) {
-            if (!Mirror.liesInSource(e)) {
+            if (!Mirror.mayLast(e)) {
                 throw e;
             }
-            return false;
+            return List.of();
         }
     }
 
-    /** A sample will do, since a source deletes the files that one commit dropped together. */
-    private boolean leftItsFiles(Difference change) {
-        List<SourceFile> dropped = change.removed().stream()
-                .filter(SourceFile::holdsRows)
-                .limit(LOOKS_AT_ONCE)
+    private Set<String> missingIn(List<Difference> changes) {
+        List<String> locations = changes.stream()
+                .flatMap(change -> Stream.concat(change.added().stream(), change.removed().stream()))
+                .map(SourceFile::location)
+                .filter(Locations::isUri)
+                .distinct()
                 .toList();
-        return !workers.scheduler()
-                .map(dropped, LOOKS_AT_ONCE, file -> store.stat(file.location()).isPresent())
-                .contains(false);
+        return workers
+                .scheduler()
+                .map(
+                        locations,
+                        LOOKS_AT_ONCE,
+                        location -> Optional.of(location).filter(_ -> Presence.of(store, location) == Presence.MISSING))
+                .stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.liveness.Address;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -48,7 +49,12 @@ public final class Answer implements Iterator<Object[]>, AutoCloseable {
 
     @Override
     public boolean hasNext() {
-        boolean more = rows.hasNext();
+        boolean more;
+        try {
+            more = rows.hasNext();
+        } catch (TidemarkException e) {
+            throw LatestRead.isOne(options) ? LatestRead.failure(e) : e;
+        }
         morePages |= more && returned == options.limit();
         return more && !morePages;
     }

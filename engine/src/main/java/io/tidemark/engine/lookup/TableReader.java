@@ -214,6 +214,10 @@ public final class TableReader {
     }
 
     public Answer scan(ReadOptions options) {
+        return LatestRead.begin(options, this::beginScan);
+    }
+
+    private Answer beginScan(ReadOptions options) {
         TableState state = options.namedInstant() instanceof Long instant ? source.including(instant) : source.fresh();
         PageToken start = start(state, options, state.id().hashCode(), false);
         List<Column> columns = AskedColumns.columns(state, options);
@@ -247,22 +251,12 @@ public final class TableReader {
             @Nullable LongPredicate files,
             ReadOptions options) {
         warmth.noteLookup();
-        Answer answer = begin(indexName, condition, files, options, (state, question) -> {
-            checkUnits(state, question);
-            noteDemand(state, question);
-        });
-        if (!options.maxLag().isZero() && options.at() == null && options.after() == null) {
-            try {
-                var unused = answer.hasNext();
-            } catch (TidemarkException e) {
-                // The source may already have deleted the files of an earlier snapshot.
-                if (e.code() != ErrorCode.EXPIRED) {
-                    throw e;
-                }
-                return lookup(indexName, condition, files, options.withMaxLag(Duration.ZERO));
-            }
-        }
-        return answer;
+        return LatestRead.begin(
+                options,
+                asked -> begin(indexName, condition, files, asked, (state, question) -> {
+                    checkUnits(state, question);
+                    noteDemand(state, question);
+                }));
     }
 
     private void noteDemand(TableState state, Question question) {
@@ -361,6 +355,10 @@ public final class TableReader {
 
     /** Counts the rows that {@link #lookup} would return. */
     public Count count(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
+        return LatestRead.repeated(options, asked -> countOnce(indexName, condition, asked));
+    }
+
+    private Count countOnce(String indexName, Function<List<Column>, Condition> condition, ReadOptions options) {
         ReadOptions addresses = new ReadOptions(
                 options.at(),
                 null,
@@ -394,6 +392,12 @@ public final class TableReader {
 
     /** Compares a whole index with the data at an instant, or at the latest one. */
     public Verification verify(String indexName, @Nullable Long at) {
+        return at == null
+                ? LatestRead.repeated(ReadOptions.LATEST, _ -> verifyOnce(indexName, null))
+                : verifyOnce(indexName, at);
+    }
+
+    private Verification verifyOnce(String indexName, @Nullable Long at) {
         return source.whilePinned(state -> {
             long indexId = ready(state.index(indexName)).id();
             long instant = at == null ? state.instant() : at;

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Stopwatch;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectInfo;
@@ -12,7 +15,10 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class PassingOverTest {
     private static final String FILE = "s3://lake/file.parquet";
@@ -40,6 +46,7 @@ class PassingOverTest {
         assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
         clock.sleep(Duration.ofMinutes(1));
         assertThat(passing.tryFirst(1, this::ask)).isPresent();
+        passing.end();
         assertThatThrownBy(() -> passing.tryFirst(2, this::ask)).hasMessageContaining("denied");
     }
 
@@ -49,6 +56,28 @@ class PassingOverTest {
                     throw new MissingObjectException(FILE);
                 }))
                 .isPresent();
+    }
+
+    static Stream<TidemarkException> faultsOfOthers() {
+        return Stream.of(
+                ErrorCode.INVALID.error("S3 denies a look", StoreFault.ofRead(StoreFault.Kind.DENIED, FILE, "denied")),
+                ErrorCode.TOO_LARGE.error("The heap is full"),
+                ErrorCode.INTERNAL.error("A worker ran out of memory"),
+                new MissingObjectException("tables/1/vectors/lost"),
+                new MissingObjectException(FILE),
+                new DamagedObjectException(FILE, "it has changed, on one worker's mount"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("faultsOfOthers")
+    void aFaultThatIsNotTheSnapshotsOwnHasToLast(TidemarkException fault) {
+        lake.put(FILE, new byte[1]);
+        Runnable failing = () -> {
+            throw fault;
+        };
+        assertThatThrownBy(() -> passing.tryFirst(1, failing)).isSameAs(fault);
+        clock.sleep(Duration.ofMinutes(1));
+        assertThat(passing.tryFirst(1, failing)).isPresent();
     }
 
     private void ask() {

@@ -119,7 +119,7 @@ class TableReaderTest {
     @Test
     void anAnswerThatLosesItsInstantEndsAsExpired() {
         table.upsert(rows(0, 10, "A"));
-        Answer answer = reader.scan(LATEST);
+        Answer answer = reader.scan(LATEST.withAt(table.fresh().instant()));
         table.settle();
         table.compact(() -> {});
         table.clean(table.fresh().instant());

@@ -3,7 +3,6 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.task.Task;
@@ -35,7 +34,6 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableScan;
@@ -146,7 +144,11 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
 
             @Override
             public Page page() {
-                return pageOf(found, token);
+                try {
+                    return pageOf(found, token);
+                } catch (RuntimeException failure) {
+                    throw unlessExpired(failure, token);
+                }
             }
         };
     }
@@ -185,22 +187,31 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
 
     private Tasks tasks(JsonNode request, Predicate<String> inShare) {
         long snapshotId = Json.read("plan request", () -> JsonUtil.getLong("snapshot-id", request));
-        requireSnapshot(metadata, snapshotId);
+        requireSnapshot(metadata, snapshotId, request);
         try {
             sources.requireSound(state, metadata, snapshotId, planning.context().cache());
             return tasks(request, snapshotId, inShare);
-        } catch (MissingObjectException missing) {
-            // The source may have expired the snapshot, and deleted its manifests, since the look.
-            requireSnapshot(
-                    sources.metadata(Objects.requireNonNull(state.following()).source()), snapshotId);
-            throw missing;
+        } catch (RuntimeException failure) {
+            throw unlessExpired(failure, request);
         }
     }
 
-    private void requireSnapshot(TableMetadata seen, long snapshotId) {
+    /** The source may have expired the snapshot since the look. Iceberg reports its deleted files in several ways. */
+    private RuntimeException unlessExpired(RuntimeException failure, JsonNode request) {
+        if (!(failure instanceof TidemarkException own && own.code() == ErrorCode.UNAVAILABLE)) {
+            requireSnapshot(
+                    sources.metadata(Objects.requireNonNull(state.following()).source()),
+                    request.path("snapshot-id").asLong(),
+                    request);
+        }
+        return failure;
+    }
+
+    private void requireSnapshot(TableMetadata seen, long snapshotId, JsonNode request) {
         if (seen.snapshot(snapshotId) == null) {
-            throw ErrorCode.EXPIRED.error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
-                    + "': it has expired or never existed");
+            throw (request.path(ANY_SCHEMA).asBoolean() ? ErrorCode.UNAVAILABLE : ErrorCode.EXPIRED)
+                    .error("Cannot find snapshot " + snapshotId + " of table '" + state.name()
+                            + "': it has expired or never existed");
         }
     }
 
@@ -373,19 +384,17 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
 
     /** A client that reads the latest names the snapshot that it has seen, and means today's column names. */
     private TableScan scanOf(long snapshotId, boolean itsOwnSchema, StoreFileIO io, @Nullable Snapshot standIn) {
-        TableMetadata seen = metadata;
-        if (isReplaced(metadata.snapshot(snapshotId))) {
-            seen = EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io(state));
-        } else if (!itsOwnSchema) {
-            seen = TableMetadata.buildFrom(metadata)
-                    .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
-                    .discardChanges()
-                    .build();
-        }
+        boolean replaced = isReplaced(metadata.snapshot(snapshotId));
+        TableMetadata seen =
+                replaced ? EarlierMetadata.at(metadata.snapshot(snapshotId), metadata, sources.io(state)) : metadata;
+        // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
+        boolean current = !itsOwnSchema
+                || (seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId);
         TableScan scan = new BaseTable(new StaticTableOperations(seen, io, null), state.name(), _ -> {}) {
+            /** Iceberg's builder would stamp a rollback by this server's clock, and refuse it if a writer's is ahead. */
             @Override
             public @Nullable Snapshot currentSnapshot() {
-                return super.currentSnapshot() instanceof Snapshot current ? snapshot(current.snapshotId()) : null;
+                return current ? snapshot(snapshotId) : super.currentSnapshot();
             }
 
             @Override
@@ -393,9 +402,6 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                 return standIn != null && id == snapshotId ? standIn : super.snapshot(id);
             }
         }.newScan();
-        // Iceberg binds a filter on the current snapshot to today's columns, whatever schema the scan reports.
-        boolean current =
-                seen.currentSnapshot() != null && seen.currentSnapshot().snapshotId() == snapshotId;
         return current ? scan : scan.useSnapshot(snapshotId);
     }
 

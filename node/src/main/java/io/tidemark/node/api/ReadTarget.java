@@ -1,7 +1,9 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.SourceView;
+import io.tidemark.engine.lookup.LatestRead;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.timeline.state.Following;
@@ -73,7 +75,11 @@ final class ReadTarget {
         if (!latest) {
             source.requireSameColumns(instant, snapshotNamed, columns, index);
         }
-        return source.snapshotAt(instant);
+        try {
+            return source.snapshotAt(instant);
+        } catch (TidemarkException e) {
+            throw latest ? LatestRead.failure(e) : e;
+        }
     }
 
     private <T> T ask(TableReader reader, @Nullable Duration maxLag, Function<TableReader, T> question) {

@@ -30,6 +30,7 @@ import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,6 +160,11 @@ public final class Oracle implements StoreWatcher {
     /** From now on, a round of cleanup may keep instants for only this long. */
     public void allowRetention(long seconds) {
         retentions.allow(seconds);
+    }
+
+    /** For how long every instant is sure to be kept. */
+    public Duration shortestRetention() {
+        return Duration.ofSeconds(retentions.shortestSeconds(state().header().retention()));
     }
 
     /** Loses an object behind the product's back. */

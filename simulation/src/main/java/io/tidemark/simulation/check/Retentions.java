@@ -26,6 +26,10 @@ final class Retentions {
         shortestAskedSeconds = Math.min(shortestAskedSeconds, seconds);
     }
 
+    long shortestSeconds(Retention retention) {
+        return Math.min(retention.instantSeconds(), shortestAskedSeconds);
+    }
+
     void check(TableState before, Change change, TableState after) {
         while (landedNanos.size() <= after.instant()) {
             landedNanos.add(world.nanos());
@@ -36,7 +40,7 @@ final class Retentions {
         Retention retention = after.header().retention();
         // A followed table's instants also go with its source's snapshots.
         if (after.horizon() > before.horizon() && after.following() == null) {
-            requireAge(after.horizon(), Math.min(retention.instantSeconds(), shortestAskedSeconds), "The instants");
+            requireAge(after.horizon(), shortestSeconds(retention), "The instants");
         }
         if (after.ledger().voidBefore() > before.ledger().voidBefore()) {
             requireAge(after.ledger().voidBefore(), retention.requestSeconds(), "The requests");

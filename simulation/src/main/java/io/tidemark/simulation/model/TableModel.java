@@ -99,6 +99,11 @@ public final class TableModel {
         rows.stream().filter(row -> !everWritten.contains(row)).forEach(everWritten::add);
     }
 
+    /** The ids of the source's snapshots that have had an instant, in turn. */
+    public List<Long> mirrored() {
+        return List.copyOf(snapshotByInstant.values());
+    }
+
     public long snapshotAt(long instant) {
         return Objects.requireNonNull(snapshotByInstant.floorEntry(instant)).getValue();
     }

@@ -162,10 +162,27 @@ final class FollowMutations {
                     "Read it",
                     new Edit("TableState", "Following.lacksDeletes(this)", "false")),
             new Mutation(
-                    "follow-new-beginning",
-                    "Instants that never got their deletes expire",
-                    "Keep them",
-                    new Edit("SnapshotsFollowed", "isEmpty() || Following.lacksDeletes(draft.before)", "isEmpty()")),
+                            "follow-new-beginning",
+                            "Instants that never got their deletes expire",
+                            "Keep them",
+                            new Edit(
+                                    "SnapshotsFollowed",
+                                    "isEmpty() || Following.lacksDeletes(draft.before)",
+                                    "isEmpty()"))
+                    .after(new Edit("Follower", "&& isMissed(location)", "")),
+            new Mutation(
+                    "follow-every-survivor",
+                    "A snapshot is passed over only for a fault of its own",
+                    "After one that cannot be read, go straight to the newest",
+                    new Edit(
+                            "Mirror",
+                            "place > 0 && survivors.missingFileOf(place)",
+                            "place > 0 && Optional.of(\"s3://lake/none\")")),
+            new Mutation(
+                    "latest-starts-again",
+                    "A read that names no instant is never expired",
+                    "Pass that error on",
+                    new Edit("LatestRead", "options.at() == null && options.after() == null", "false")),
             new Mutation(
                     "follow-lost-file",
                     "A file that the source has expired fails no build",

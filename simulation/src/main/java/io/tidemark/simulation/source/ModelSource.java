@@ -91,6 +91,15 @@ public final class ModelSource {
                 .getValue();
     }
 
+    /** Whether a reader of the source itself could read this snapshot now. */
+    public boolean serves(long snapshotId) {
+        return retained.get(snapshotId) instanceof Version version && hasFilesOf(version);
+    }
+
+    public boolean hasRolledBack(long snapshotId) {
+        return ancestry().stream().noneMatch(version -> version.snapshot.id() == snapshotId);
+    }
+
     /** From now on it has one line of versions and one vector for a file, and its commits go by name. */
     public void takeDeltasManners() {
         delta = true;

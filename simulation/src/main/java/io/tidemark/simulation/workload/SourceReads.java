@@ -45,8 +45,9 @@ final class SourceReads {
     void step() {
         List<Long> history = source.history();
         long asked = history.get(Math.max(0, history.size() - dice.between(1, 6)));
+        boolean latest = asked == SourceSnapshot.NO_ID || dice.chance(0.7);
         try {
-            if (asked == SourceSnapshot.NO_ID || dice.chance(0.7)) {
+            if (latest) {
                 readLatest();
             } else {
                 Reply reply = client.ask(
@@ -58,12 +59,37 @@ final class SourceReads {
                 check(reply, List.of(asked));
             }
         } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.EXPIRED) {
+                Violation.unless(!latest, () -> "A read that named no snapshot was refused. " + e.getMessage());
+                Violation.unless(
+                        mayHaveExpired(asked),
+                        () -> "The source still serves snapshot " + asked + ". " + e.getMessage());
+                return;
+            }
             // An odd worker may be the only one left, and then its word is all there is.
-            if (e.code() != ErrorCode.EXPIRED
-                    && !(e.code() == ErrorCode.NOT_READY && e.getMessage().contains(Violation.PLANNED))) {
+            if (e.code() != ErrorCode.NOT_READY || !e.getMessage().contains(Violation.PLANNED)) {
                 throw e;
             }
         }
+    }
+
+    private boolean mayHaveExpired(long snapshotId) {
+        List<Long> followed = cluster.oracle().model().mirrored();
+        if (!followed.contains(snapshotId)) {
+            return mayBeLeftOut(snapshotId);
+        }
+        return !followed.subList(followed.indexOf(snapshotId), followed.size()).stream()
+                        .allMatch(source::serves)
+                || source.history().indexOf(snapshotId)
+                        <= source.placeInHistory(cluster.oracle().shortestRetention());
+    }
+
+    private boolean mayBeLeftOut(long snapshotId) {
+        List<Long> history = source.history();
+        return !source.serves(snapshotId)
+                || source.hasRolledBack(snapshotId)
+                || history.indexOf(snapshotId)
+                        < history.indexOf(cluster.oracle().model().mirrored().getFirst());
     }
 
     /** The sequencer sleeps through a commit and its rollback, so it agrees with the source and its successor does not. */
@@ -90,6 +116,12 @@ final class SourceReads {
                     ? List.of()
                     : List.of("behind");
         });
+        List<Long> followed = cluster.oracle().model().mirrored();
+        for (long id : source.history()) {
+            Violation.unless(
+                    followed.contains(id) || cluster.oracle().state().header().dropped() || mayBeLeftOut(id),
+                    () -> "The follower passed over snapshot " + id + ", which the source still serves");
+        }
     }
 
     /** For a cluster that closes idle tables, once the faults are healed. Commits come as the table goes to rest, and while it does. */

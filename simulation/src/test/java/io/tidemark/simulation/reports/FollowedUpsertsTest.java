@@ -121,7 +121,11 @@ class FollowedUpsertsTest {
             assertThat(Following.lacksDeletes(story.state())).isTrue();
             writer.appendForNow();
 
-            // The file is still there, so nothing else makes the first snapshot expire.
+            // The file comes back, so nothing else makes the first snapshot expire.
+            story.cluster.faults().hide(story.state().file(0).source().location(), Duration.ofSeconds(3));
+            Hold workers = story.hold(
+                    call -> call.from().startsWith("worker") && call.subject().startsWith("s3://lake/"));
+            story.cluster.world().after(Duration.ofSeconds(3), workers::release);
             story.client.execute(new FollowCommand.ExplainLostFile(
                     story.state().file(0).source().location()));
             story.client.execute(new FollowCommand.CatchUp());

@@ -2,16 +2,25 @@ package io.tidemark.simulation.reports;
 
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
+import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +29,35 @@ class OutrunFollowerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 4})
     void anExpiryDuringARoundCostsOnlyTheSnapshotsThatItTook(int commitsBeforeExpiry) {
+        tell((story, writer) -> {
+            Hold round = holdWorkers(story);
+            append(writer, 8);
+            story.reach(round);
+            append(writer, commitsBeforeExpiry);
+            story.cluster.source().expireAllBut(4);
+            append(writer, 3);
+            round.release();
+            assertFollowsTheLast(7, story);
+        });
+    }
+
+    @Test
+    void aReadOfTheLatestThatHasGivenARowIsUnavailableIfTheSourceTakesItsFiles() {
+        tell((story, writer) -> {
+            Runnable rollBack = writer.appendForNow();
+            story.client.execute(new FollowCommand.CatchUp());
+            rollBack.run();
+            story.cluster.source().expireAllBut(1);
+
+            Supplier<Reply> scan = () -> story.client.ask(
+                    "scan",
+                    (server, _) -> Reply.drain(server.reader(Cluster.TABLE).scan(ReadOptions.LATEST), () -> {}));
+            assertThatThrownBy(scan::get).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            assertThat(scan.get().rows()).hasSize(1);
+        });
+    }
+
+    private static void tell(BiConsumer<Story, SourceWriter> plot) {
         Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, Settings.DEFAULT, story -> {
             ModelSource source = story.cluster.source();
             SourceWriter writer =
@@ -27,21 +65,24 @@ class OutrunFollowerTest {
             story.cluster.oracle().follow(source);
             writer.appendForNow();
             story.client.execute(new FollowCommand.BeginFollowing(ModelSource.NAME, ModelSource.UUID));
-            Hold round = story.hold(
-                    call -> call.from().startsWith("worker") && call.subject().startsWith("s3://lake/source/"));
-            append(writer, 8);
-            story.reach(round);
-            append(writer, commitsBeforeExpiry);
-            source.expireAllBut(4);
-            append(writer, 3);
-            round.release();
-            story.client.execute(new FollowCommand.CatchUp());
-
-            List<Long> history = source.history();
-            assertThat(story.state().snapshots().values())
-                    .extracting(Snapshot::id)
-                    .containsSequence(history.subList(history.size() - 7, history.size()));
+            plot.accept(story, writer);
         });
+    }
+
+    private static Hold holdWorkers(Story story) {
+        return story.hold(OutrunFollowerTest::isOfAWorker);
+    }
+
+    private static boolean isOfAWorker(Call call) {
+        return call.from().startsWith("worker") && call.subject().startsWith("s3://lake/source/");
+    }
+
+    private static void assertFollowsTheLast(int snapshots, Story story) {
+        story.client.execute(new FollowCommand.CatchUp());
+        List<Long> history = story.cluster.source().history();
+        assertThat(story.state().snapshots().values())
+                .extracting(Snapshot::id)
+                .containsSequence(history.subList(history.size() - snapshots, history.size()));
     }
 
     private static void append(SourceWriter writer, int commits) {
