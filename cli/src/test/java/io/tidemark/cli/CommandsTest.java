@@ -140,11 +140,13 @@ class CommandsTest {
 
         shell.save("lake/may 1/notes.txt", "not Parquet at all");
         shell.fails(ExitCode.INVALID, "import mixed 'lake/may 1'", "notes.txt", "not Parquet");
-        shell.fails(ExitCode.INVALID, "import part 'lake/may 1' --request-id may", "notes.txt", "still empty");
+        shell.fails(ExitCode.INVALID, "import part 'lake/may 1' --request-id may", "notes.txt", "not Parquet");
 
         shell.fails(ExitCode.INVALID, "table drop imported", "--yes");
         shell.ok("table drop imported --yes");
-        assertThat(shell.ok("table list").lines()).contains("source").doesNotContain("imported", "other", "mixed");
+        assertThat(shell.ok("table list").lines())
+                .contains("source")
+                .doesNotContain("imported", "other", "mixed", "part");
         assertThat(folder.resolve("lake/may 1/deep/a.parquet")).exists();
     }
 
@@ -164,7 +166,7 @@ class CommandsTest {
                     .containsExactlyInAnyOrderElementsOf(expected);
         }
         assertThat(shell.rows("scan original")).contains("3,,300", "4,\"\",400");
-        assertThat(shell.rows("scan original")).contains("5,'=1+1,");
+        assertThat(shell.rows("scan original")).contains("\"5\",\"'=1+1\",");
         assertThat(shell.rows("scan original --raw-text")).contains("5,=1+1,");
     }
 

@@ -141,6 +141,7 @@ class ImportedValuesTest {
 
         shell.fails(ExitCode.INVALID, "import logged lake/hudi/2027/01/a.parquet", ".hoodie", "tidemark write");
         shell.fails(ExitCode.INVALID, "import logged lake/iceberg/data/a.parquet", "Iceberg", "tidemark write");
+        shell.ok("table create logged --from lake/hudi/2027/01/a.parquet");
         shell.ok("write logged lake/hudi/2027/01/a.parquet lake/iceberg/data/a.parquet");
         assertThat(shell.rows("scan logged")).containsExactly("1", "2");
     }

@@ -25,14 +25,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input that could mean two things is refused on every route, until someone says which. */
@@ -338,6 +341,134 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "lookup stops both --values-from values.csv", "--guarded-text");
         assertThat(shell.rows("lookup stops both --values-from values.csv --guarded-text"))
                 .hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "[%s]", "{\"zip\": %s}", "[{\"zip\": [%s]}]"})
+    void aPaddedNumberFitsNoGuessAtAnyDepthOrFromAnyFormat(String shape) throws Exception {
+        String table = "depth" + scratchTables++;
+        String padded = shape.formatted("\"00501\"");
+        shell.save("plain.jsonl", "{\"v\": " + shape.formatted("501") + "}");
+        shell.save("padded.jsonl", "{\"v\": " + padded + "}");
+        shell.save("padded.csv", "v\n" + (shape.equals("%s") ? padded : '"' + padded.replace("\"", "\"\"") + '"'));
+        shell.ok("table create " + table + " --from plain.jsonl");
+        shell.ok("write " + table + " plain.jsonl");
+        shell.ok("scan " + table + " -o lake/" + table + ".parquet");
+        shell.ok("import " + table + "_imported lake/" + table + ".parquet");
+        shell.ok("table create " + table + "_typed --from lake/" + table + ".parquet");
+
+        for (String name : List.of(table, table + "_imported", table + "_typed")) {
+            shell.fails(ExitCode.INVALID, "write " + name + " padded.jsonl", "--declare v");
+            shell.fails(ExitCode.INVALID, "write " + name + " padded.csv", "--declare v");
+            assertThat(upload(name, JSON_LINES, "padded.jsonl")).contains("--declare v");
+            assertThat(upload(name, "text/csv", "padded.csv")).contains("--declare v");
+        }
+        if (shape.startsWith("{")) {
+            shell.fails(ExitCode.INVALID, "delete " + table + " --column v.zip 0501", "--declare v");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            range-index    | id:long status:string     | index=True
+            repeated-key   | m:map<string,long>        | one key twice
+            repeated-bytes | m:list<map<binary,long>>  | one key twice
+            missing-time   | at:timestamp              | has_nulls=True
+            missing-span   | took:long                 | has_nulls=True
+            """)
+    void aFileThatWouldLoseAValueIsRefusedAtEveryEntrance(String name, String columns, String advice) throws Exception {
+        String table = name.replace('-', '_');
+        String file = "lake/" + name + ".parquet";
+        copy(name + ".parquet");
+        shell.fails(ExitCode.INVALID, "import " + table + " " + file, advice);
+        shell.ok("table create " + table + " " + columns);
+        shell.fails(ExitCode.INVALID, "import " + table + " " + file, advice);
+        shell.fails(ExitCode.INVALID, "write " + table + " " + file, advice);
+        assertThat(upload(table, PARQUET, file)).contains(advice);
+        assertThatThrownBy(() -> commitFile(table, name + ".parquet")).hasMessageContaining(advice);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"took-spark,microseconds", "took-periods,period[M]", "took-polars-sparse,microseconds"})
+    void eachWritersUnitIsKnown(String name, String unit) throws IOException {
+        String table = name.replace('-', '_');
+        copy(name + ".parquet");
+        shell.ok("table create " + table + " took:long");
+        site.client.post("/v1/tables/" + table + "/durations", Map.of("units", Map.of("took", "seconds")));
+        shell.fails(ExitCode.INVALID, "import " + table + " lake/" + name + ".parquet", unit);
+        shell.fails(ExitCode.INVALID, "write " + table + " lake/" + name + ".parquet", unit);
+    }
+
+    @Test
+    void timestampsBecomeNumbersOnlyInADeclaredColumn() throws IOException {
+        Path numbers = save("epochs/a", "at:long", "{\"at\": 1}");
+        copy("at-int96.parquet");
+        Files.copy(site.lake.resolve("at-int96.parquet"), numbers.resolveSibling("b.parquet"));
+        shell.fails(ExitCode.INVALID, "import epochs lake/epochs", "plain numbers");
+        shell.ok("import epochs " + numbers);
+        shell.fails(ExitCode.INVALID, "import epochs lake/epochs", "--declare at");
+        shell.ok("table input epochs --declare at");
+        shell.ok("import epochs lake/epochs");
+    }
+
+    @Test
+    void aWrittenFileLosesNoValueOfItsPath() throws IOException {
+        Path file = save("written/depot=MAN/a", "id:long", "{\"id\": 1}");
+        shell.ok("table create written id:long depot:string");
+        shell.ok("write written " + file);
+        shell.fails(
+                ExitCode.INVALID,
+                "write written " + Files.writeString(file.resolveSibling("b.csv"), "id\n2\n"),
+                "'depot'");
+        assertThat(shell.rows("scan written")).containsExactly("1,MAN");
+    }
+
+    @Test
+    void partitionsThatAreImportedOneByOneDoNotLoseTheirColumn() throws IOException {
+        for (String file : List.of("depot=LHR/a", "depot=LHR/b")) {
+            shell.ok("import singly "
+                    + save("singly/" + file, "id:long", "{\"id\": 1}").getParent());
+        }
+        save("singly/depot=MAN/a", "id:long", "{\"id\": 2}");
+        shell.fails(ExitCode.INVALID, "import singly lake/singly/depot=MAN", "another 'depot'");
+    }
+
+    @Test
+    void theLastFileIsNeitherChosenAsTextNorByChance() throws IOException {
+        for (int hour : List.of(9, 10)) {
+            save("ordered/part." + hour, "id:long step:long", "{\"id\": 1, \"step\": " + hour + "}");
+            save("random/" + new UUID(hour, hour), "id:long step:long", "{\"id\": 1, \"step\": 0}");
+        }
+        shell.ok("import ordered lake/ordered --key id --upsert");
+        shell.fails(ExitCode.INVALID, "import ordered lake/random", "which is later");
+        assertThat(shell.rows("scan ordered")).containsExactly("1,10");
+        shell.ok("import ordered lake/random --upsert");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRewrittenFileIsNotCalledTaken(boolean forgotten) throws IOException {
+        String table = "rewritten_" + forgotten;
+        Path file = save(table + "/a", "id:long", "{\"id\": 1}");
+        save(table + "/b", "id:long", "{\"id\": 2}");
+        String command = "import " + table + " lake/" + table;
+        shell.ok(command);
+        if (forgotten) {
+            shell.ok("compact " + table);
+            shell.ok("clean " + table + " --retain 0s");
+        }
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        assertThat(shell.ok(command).out()).startsWith("No new files");
+        Files.delete(file);
+        save(table + "/a", "id:long", "{\"id\": 3}");
+        shell.fails(ExitCode.INVALID, command, "a.parquet", "has been rewritten");
+    }
+
+    @Test
+    void aMapWhoseKeysAreNotUtf8KeepsItsEntriesInJson() throws IOException {
+        copy("odd-keys.parquet");
+        shell.ok("import odd lake/odd-keys.parquet");
+        assertThat(site.client.get("/v1/tables/odd/rows").toString()).contains("(fe)\":41", "(ff)\":42");
     }
 
     private static Path save(String name, String columns, String rows) throws IOException {

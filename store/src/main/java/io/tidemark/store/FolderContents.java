@@ -39,11 +39,49 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
                 .map(file ->
                         keepingPartitions(named + file.location().substring(folder.length()), checked(file.location())))
                 .distinct()
+                .sorted(FolderContents::compareWithNumbers)
                 .toList();
         if (files.isEmpty()) {
             throw refuse("there are no files there");
         }
         return files;
+    }
+
+    /** Later files replace the rows of earlier ones, so {@code part.9} must come before {@code part.10}. */
+    private static int compareWithNumbers(String one, String other) {
+        int i = 0;
+        int j = 0;
+        while (i < one.length() && j < other.length()) {
+            int endOfOne = endOfDigits(one, i);
+            int endOfOther = endOfDigits(other, j);
+            if (endOfOne == i || endOfOther == j) {
+                if (one.charAt(i) != other.charAt(j)) {
+                    return Character.compare(one.charAt(i), other.charAt(j));
+                }
+                i++;
+                j++;
+                continue;
+            }
+            for (int place = Math.max(endOfOne - i, endOfOther - j); place > 0; place--) {
+                int order = Character.compare(
+                        endOfOne - place < i ? '0' : one.charAt(endOfOne - place),
+                        endOfOther - place < j ? '0' : other.charAt(endOfOther - place));
+                if (order != 0) {
+                    return order;
+                }
+            }
+            i = endOfOne;
+            j = endOfOther;
+        }
+        return Integer.compare(one.length() - i, other.length() - j);
+    }
+
+    private static int endOfDigits(String text, int start) {
+        int end = start;
+        while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+            end++;
+        }
+        return end;
     }
 
     static String keepingPartitions(String named, String real) {

@@ -61,7 +61,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
         try {
             return liveNames(() -> switch (type) {
                 case CSV -> ColumnGuesser.ofCsv(input, csv.charset(), key);
-                case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input, csv.charset());
+                case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input, csv.charset(), key);
                 case ARROW -> throw MediaType.arrowAsInput();
                 case PARQUET ->
                     new ParquetFiles(localFiles(), scheduler, new ReadCache(scheduler, 0))

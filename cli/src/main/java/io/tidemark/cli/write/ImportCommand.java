@@ -116,10 +116,9 @@ public final class ImportCommand extends CommittingCommand {
         }
     }
 
-    /** Whether the first file may not show all the columns. Several places or a request id have to do with that one. */
+    /** With several places, the first file has to give the columns. */
     private boolean needsAllFooters(List<String> uris) {
-        boolean plain = places.size() == 1 && !hasRequestId();
-        return (plain && uris.size() > 1) || uris.stream().anyMatch(PARTITION_FOLDER.asPredicate());
+        return places.size() == 1 || uris.stream().anyMatch(PARTITION_FOLDER.asPredicate());
     }
 
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */

@@ -3,6 +3,7 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.columns.PathColumns;
@@ -29,12 +30,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the files outside the store that compaction has replaced. They are their owner's to delete, and hold
  * erased rows until then. There is no end to them, so they are kept beside the table's state and not in it.
  *
- * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}]}))
+ * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}], "versions"?}))
  * witness/@released/TABLE/FIRST-ID   empty; such a list was written
  * </pre>
  *
@@ -50,7 +52,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     /** @param deadRows when it was replaced. On a keyed table, others may have died since. */
     record Released(String location, int deadRows) {}
 
-    record Stored(List<Released> files) {}
+    /** @param versions of all the files that left, whether or not they hold erased rows */
+    record Stored(
+            List<Released> files,
+            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions) {}
 
     /** Call it before the record that makes the state forget them. */
     void add(TableState state, List<DataFile> expiring) {
@@ -58,13 +63,22 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .filter(file -> file.source().outsideStore() && mayHoldErasedRows(state, file))
                 .map(file -> new Released(file.source().location(), file.deadRows()))
                 .toList();
-        if (!files.isEmpty()) {
+        List<FileVersion> versions = expiring.stream()
+                .filter(file -> file.source().outsideStore()
+                        && state.following() == null
+                        && state.header().level() >= FileVersion.FEATURE_LEVEL)
+                .map(file -> FileVersion.of(file.source()))
+                .toList();
+        if (!files.isEmpty() || !versions.isEmpty()) {
             String name = String.format(
                     Locale.ROOT,
                     "%016d-%s",
                     expiring.getFirst().id(),
                     node.scheduler().uniqueName());
-            node.store().put(paths.released() + name, FORMAT.seal(Smile.write(new Stored(files))));
+            node.store()
+                    .put(
+                            paths.released() + name,
+                            FORMAT.seal(Smile.write(new Stored(files, versions.isEmpty() ? null : versions))));
             node.store().put(witnessOf(paths.released() + name), new byte[0]);
         }
     }
@@ -169,7 +183,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     /** Whether a list is all that is left of the values in some path. */
     boolean outlastsAPath(String list) {
-        return read(list).filter(files -> !veilingAbsent(files).equals(files)).isPresent();
+        return read(list)
+                .map(Stored::files)
+                .filter(files -> !veilingAbsent(files).equals(files))
+                .isPresent();
     }
 
     /**
@@ -177,12 +194,13 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
      * looks like a deleted one.
      */
     void veilAbsent(String list) {
-        read(list).ifPresent(files -> {
+        read(list).ifPresent(stored -> {
+            List<Released> files = stored.files();
             List<Released> veiled = veilingAbsent(files);
             if (!veiled.equals(files)) {
                 String successor = firstIdOf(list) + node.scheduler().uniqueName();
-                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled))));
-                if (read(successor).equals(Optional.of(veiled))) {
+                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled, stored.versions()))));
+                if (read(successor).map(Stored::files).equals(Optional.of(veiled))) {
                     node.store().delete(List.of(list));
                 }
             }
@@ -243,30 +261,41 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return present;
     }
 
+    public Stream<FileVersion> versions() {
+        return lists().stream()
+                .flatMap(this::storedOrItsSuccessor)
+                .flatMap(stored -> Stream.ofNullable(stored.versions()))
+                .flatMap(List::stream);
+    }
+
     private Stream<List<Released>> readOrItsSuccessor(String list) {
+        return storedOrItsSuccessor(list).map(Stored::files);
+    }
+
+    private Stream<Stored> storedOrItsSuccessor(String list) {
         return read(list)
                 .map(Stream::of)
                 .orElseGet(() -> lists().stream()
                         .filter(other -> other.startsWith(firstIdOf(list)) && !other.equals(list))
-                        .flatMap(this::readOrItsSuccessor));
+                        .flatMap(this::storedOrItsSuccessor));
     }
 
     /** A damaged list has no files, so that it stops nothing else. {@link #lost} tells of it. */
-    private Optional<List<Released>> read(String list) {
+    private Optional<Stored> read(String list) {
         try {
             return Optional.of(decode(list));
         } catch (MissingObjectException replaced) {
             return Optional.empty();
         } catch (DamagedObjectException damage) {
-            return Optional.of(List.of());
+            return Optional.of(new Stored(List.of(), null));
         }
     }
 
-    private List<Released> decode(String list) {
+    private Stored decode(String list) {
         ByteBuffer body = FORMAT.open(node.store().get(list), list);
         byte[] bytes = new byte[body.remaining()];
         body.get(bytes);
-        return Smile.read(bytes, Stored.class).files();
+        return Smile.read(bytes, Stored.class);
     }
 
     private String firstIdOf(String list) {

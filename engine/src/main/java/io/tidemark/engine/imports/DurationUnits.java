@@ -14,12 +14,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** A duration is the number that its file stores, so a column keeps to one unit. A table property remembers which. */
 public final class DurationUnits {
     public static final String PREFIX = "tidemark.duration-unit.";
 
-    private static final List<String> UNITS = List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
+    private static final List<String> UNITS =
+            List.of("seconds", "milliseconds", "microseconds", "nanoseconds", "months");
+    private static final Pattern PERIOD_OF_PANDAS = Pattern.compile("period\\[[\\w-]{1,32}]");
 
     private final Set<String> wideFields;
     private final Map<String, String> properties;
@@ -73,7 +76,7 @@ public final class DurationUnits {
     public void add(String location, Map<String, String> unitsByField) {
         unitsByField.forEach((field, given) -> {
             String unit = asStored(field, given);
-            if (!UNITS.contains(unit)) {
+            if (!UNITS.contains(unit) && !PERIOD_OF_PANDAS.matcher(unit).matches()) {
                 throw ErrorCode.INVALID.error("Invalid unit '" + unit + "': use " + String.join(", ", UNITS));
             }
             String known = units.computeIfAbsent(field, _ -> settle(field, unit));

@@ -10,13 +10,18 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,6 +46,9 @@ public final class FirstImportKeys {
         }
     }
 
+    private static final Pattern RANDOM_NAME =
+            Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}[^/]*$");
+
     private record Row(int file, int position) {}
 
     private final Storage context;
@@ -62,15 +70,60 @@ public final class FirstImportKeys {
 
     /** @param deleted takes a file's place in the list and a row's position */
     public Optional<Duplicate> firstDuplicate(BiPredicate<Integer, Integer> deleted) {
+        return withDigests(digests -> search(digests, deleted));
+    }
+
+    private Optional<Duplicate> withDigests(Function<List<long[]>, Optional<Duplicate>> search) {
         try {
             return HeapGate.during(
                     context.scheduler(),
                     (KeyDigest.BYTES + Long.BYTES) * rows(),
                     "the record keys of the import",
-                    () -> search(context.scheduler().map(files, PARALLEL_READS, this::digestsOf), deleted));
+                    () -> search.apply(context.scheduler().map(files, PARALLEL_READS, this::digestsOf)));
         } catch (DamagedObjectException unreadable) {
             throw ErrorCode.INVALID.error(unreadable.getMessage(), unreadable);
         }
+    }
+
+    /** Refuses files of one folder that share a key if their names are random, since chance would pick the row that stays. */
+    static void requireAnOrder(Storage context, Schema schema, List<ParquetSource> files) {
+        files.stream()
+                .filter(file -> RANDOM_NAME.matcher(file.location()).find())
+                .collect(Collectors.groupingBy(
+                        file -> file.location().substring(0, file.location().lastIndexOf('/')),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values()
+                .stream()
+                .map(neighbours -> new FirstImportKeys(context, schema, neighbours))
+                .filter(keys -> keys.files.size() > 1 && keys.areQuickToCheck())
+                .flatMap(keys -> keys.withDigests(keys::searchAcrossFiles).stream())
+                .findFirst()
+                .ifPresent(duplicate -> {
+                    throw duplicate.refuse(
+                            "Their names do not say which is later. Import the older one by itself first,"
+                                    + " or give --upsert to go by their paths all the same.");
+                });
+    }
+
+    /** Only the first row of each key in a file takes part. */
+    private Optional<Duplicate> searchAcrossFiles(List<long[]> digests) {
+        List<BitSet> repeats = new ArrayList<>();
+        for (long[] ofFile : digests) {
+            long[] sorted = IntStream.range(0, ofFile.length / 2)
+                    .mapToLong(row -> ofFile[2 * row])
+                    .sorted()
+                    .toArray();
+            BitSet seen = new BitSet();
+            BitSet repeated = new BitSet();
+            for (int row = 0; row < sorted.length; row++) {
+                int place = Arrays.binarySearch(sorted, ofFile[2 * row]);
+                repeated.set(row, seen.get(place));
+                seen.set(place);
+            }
+            repeats.add(repeated);
+        }
+        return search(digests, (file, row) -> repeats.get(file).get(row));
     }
 
     private long rows() {

@@ -29,8 +29,10 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.DoubledStore;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.PropertyChanges;
 import io.tidemark.timeline.change.SnapshotTerms;
@@ -41,6 +43,8 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,7 +95,17 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
 
     /** The files of a folder that the table has not taken yet. A file that is named by itself is never left out. */
     public List<String> filesAt(String place, String name) {
-        List<String> files = filesAt(place);
+        Map<String, ObjectInfo> listed = new HashMap<>();
+        List<String> files = policy.expand(
+                new ForwardingStore(server.fileRoom().listing(context.store(), context.scheduler())) {
+                    @Override
+                    public List<ObjectInfo> list(String folder, int limit) {
+                        List<ObjectInfo> objects = super.list(folder, limit);
+                        objects.forEach(object -> listed.put(object.location(), object));
+                        return objects;
+                    }
+                },
+                place);
         String location = policy.check(place);
         if (files.size() == 1 && policy.check(files.getFirst()).equals(location)) {
             return files;
@@ -102,6 +116,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .untaken(context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
                         .distinct()
                         .toList());
+        listed.keySet().retainAll(new HashSet<>(files));
+        fresh.forEach(listed::remove);
+        new RewrittenFiles(context, table).requireNoneAmong(listed);
         PathLevels.checkBelow(Locations.asFolder(location), table.schema(), fresh);
         return fresh;
     }
@@ -216,7 +233,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         DurationUnits units = unitsOf(table);
         found.forEach(file -> units.add(file.offer.location(), file.units));
         Map<String, String> changes = new TreeMap<>(units.added());
-        changes.putAll(PathLevels.checkNew(table, files));
+        changes.putAll(PathLevels.checkNew(table, files, commit.imports()));
         List<SharedInspection.Offer> offers = found.stream().map(Found::offer).toList();
         KeyCheck unread =
                 first && table.schema().keyed() && commit.parts().isEmpty() ? KeyCheck.SKIPPED : KeyCheck.NOT_NEEDED;
@@ -224,6 +241,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         List<ParquetSource> sources =
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
         new ReplacedValues(table, server.reader(table)).requireNoneLostByAddedFiles(sources);
+        if (commit.imports() && !first && !commit.upsert() && table.schema().keyed()) {
+            FirstImportKeys.requireAnOrder(context, table.schema(), sources);
+        }
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
         boolean checked = unread == KeyCheck.SKIPPED && keys.areQuickToCheck();
         Optional<Duplicate> duplicate = checked ? keys.firstDuplicate((_, _) -> false) : Optional.empty();

@@ -5,12 +5,14 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.columns.PartitionFolder;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.columns.PathValues;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Refuses a level of {@code name=value} folders that a table has no column for, since its values would be lost. */
 public final class PathLevels {
@@ -37,9 +40,10 @@ public final class PathLevels {
 
     /**
      * However the files were named: a level beside the table's partitions needs one, unless earlier files had it too.
+     * In an import, it must also have the same value as in those.
      * Returns the properties that remember those, since the earlier files may be compacted away.
      */
-    static Map<String, String> checkNew(TableState table, List<String> files) {
+    static Map<String, String> checkNew(TableState table, List<String> files, boolean imports) {
         Map<String, String> properties = table.header().properties();
         Set<String> passed = new TreeSet<>(
                 List.of(HeaderNote.PASSED_LEVELS.in(properties).orElse("").split("/")));
@@ -55,13 +59,27 @@ public final class PathLevels {
                 }
             }
         }
+        for (String file : imports ? files : List.<String>of()) {
+            for (PartitionFolder level : levelsWithNoColumn(table.schema(), file)) {
+                String start = level.column().toLowerCase(Locale.ROOT) + "=";
+                if (!passed.contains(withValue(level)) && passed.stream().anyMatch(other -> other.startsWith(start))) {
+                    throw ErrorCode.INVALID.error(
+                            "Cannot import " + file + ": its path gives another '" + level.column()
+                                    + "' than those of earlier files, and the table has no such column. Import the folder above"
+                                    + " them into a new table. Or add the column, which is then null in the earlier rows.");
+                }
+                grown |= passed.add(withValue(level));
+            }
+        }
         return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
     }
 
     /** The properties of a new table of these files. */
     public static Map<String, String> passedIn(Schema schema, List<String> files) {
         String passed = files.stream()
-                .flatMap(file -> unknownLevels(schema, file).stream())
+                .flatMap(file -> Stream.concat(
+                        unknownLevels(schema, file).stream(),
+                        levelsWithNoColumn(schema, file).stream().map(PathLevels::withValue)))
                 .map(level -> level.toLowerCase(Locale.ROOT))
                 .distinct()
                 .collect(Collectors.joining("/"));
@@ -75,9 +93,23 @@ public final class PathLevels {
                 .anyMatch(level::equalsIgnoreCase);
     }
 
-    /** Those inside the outermost level that is a column, and those directly around it. A plain folder ends a table. */
+    /** The value is a digest, since the table must be able to erase what its paths held. */
+    private static String withValue(PartitionFolder level) {
+        return level.column().toLowerCase(Locale.ROOT) + "="
+                + Long.toHexString(KeyHash.of(level.toString().getBytes(StandardCharsets.UTF_8)));
+    }
+
     private static List<String> unknownLevels(Schema schema, String file) {
-        List<String> unknown = new ArrayList<>();
+        return PathValues.of(file).namesAny(schema)
+                ? levelsWithNoColumn(schema, file).stream()
+                        .map(PartitionFolder::column)
+                        .toList()
+                : List.of();
+    }
+
+    /** Those inside the outermost level that is a column, and those directly around it or the file. A plain folder ends a table. */
+    private static List<PartitionFolder> levelsWithNoColumn(Schema schema, String file) {
+        List<PartitionFolder> unknown = new ArrayList<>();
         boolean inside = false;
         for (String name : file.substring(0, file.lastIndexOf('/')).split("/", -1)) {
             Optional<PartitionFolder> level =
@@ -87,10 +119,10 @@ public final class PathLevels {
             } else if (level.isPresent() && isColumn(schema, level.get())) {
                 inside = true;
             } else {
-                level.map(PartitionFolder::column).ifPresent(unknown::add);
+                level.ifPresent(unknown::add);
             }
         }
-        return inside ? unknown : List.of();
+        return unknown;
     }
 
     private static boolean isColumn(Schema schema, PartitionFolder level) {

@@ -64,7 +64,13 @@ class PathValuesTest {
     })
     void aValueOfFastparquetThatLooksLikeFurtherFoldersIsRefused(String folders, @Nullable String meant) {
         FileOutline file = new FileOutline(
-                List.of(), "fastparquet-python version 2025", Map.of(), new BitSet(), List.of(), List.of("v", "k"));
+                List.of(),
+                "fastparquet-python version 2025",
+                Map.of(),
+                new BitSet(),
+                List.of(),
+                List.of("v", "k"),
+                null);
         Supplier<Collection<String>> values = () -> constants("s3://lake/" + folders + "/a.parquet", file, "string");
         if (meant == null) {
             assertThatThrownBy(values::get).hasMessageContainingAll("fastparquet", "'/'");
@@ -75,7 +81,7 @@ class PathValuesTest {
 
     private static Collection<String> constants(String location, String writer, String type) {
         return constants(
-                location, new FileOutline(List.of(), writer, Map.of(), new BitSet(), List.of(), List.of()), type);
+                location, new FileOutline(List.of(), writer, Map.of(), new BitSet(), List.of(), List.of(), null), type);
     }
 
     private static Collection<String> constants(String location, FileOutline file, String type) {

@@ -51,6 +51,11 @@ public record Binding(
         this(byFieldId, constants, quirk, displaced, revision, names, false);
     }
 
+    /** As for the files that users name or upload, and never those of another table format. */
+    public boolean matchesByName() {
+        return !byFieldId && names == null;
+    }
+
     public Binding withNames(@Nullable FieldNames mapped) {
         return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked);
     }

@@ -129,7 +129,7 @@ final class FileBounds {
                     ? null
                     : group.getColumns().get(leaf.index()).getMeta_data();
             Statistics statistics = chunk == null ? null : chunk.getStatistics();
-            if (chunk == null || (statistics != null && statistics.getNull_count() == chunk.getNum_values())) {
+            if (chunk == null || !FileOutline.mayHoldValue(chunk)) {
                 continue;
             }
             byte[] min = statistics == null ? null : keyOf(leaf, column, statistics.getMin_value());

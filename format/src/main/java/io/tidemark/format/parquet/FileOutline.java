@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param filled the positions of the fields that may hold a value
  * @param untyped the fields whose type no table has, so that it could keep only their bytes
  * @param partitionedBy the columns that its writer says it put into folders
+ * @param rangeIndex a column whose values pandas has kept in a note, and not in the rows
  */
 public record FileOutline(
         List<FileField> fields,
@@ -40,7 +42,8 @@ public record FileOutline(
         Map<String, String> durationUnits,
         BitSet filled,
         List<String> untyped,
-        List<String> partitionedBy) {
+        List<String> partitionedBy,
+        @Nullable String rangeIndex) {
     /**
      * A table's column or a field inside it, and the file's field of that name.
      *
@@ -60,6 +63,8 @@ public record FileOutline(
                 .filter(i -> filled.contains(lowerName(fields.get(i))))
                 .forEach(positions::set);
         Map<String, String> units = new TreeMap<>(ArrowDurations.unitsOf(metadata));
+        units.putAll(SparkIntervals.unitsOf(metadata));
+        units.putAll(PandasNote.periods(metadata));
         String writer = Objects.requireNonNullElse(metadata.getCreated_by(), "");
         // fastparquet writes no times of day, and gives their type to durations.
         if (writer.startsWith("fastparquet")) {
@@ -76,7 +81,8 @@ public record FileOutline(
                         .filter(FileOutline::hasNoTableType)
                         .map(SchemaElement::getName)
                         .toList(),
-                PandasNote.partitions(metadata));
+                PandasNote.partitions(metadata),
+                PandasNote.rangeIndex(metadata).orElse(null));
     }
 
     static BitSet filledLeaves(FileMetaData metadata) {
@@ -109,7 +115,7 @@ public record FileOutline(
     }
 
     FileOutline withFields(List<FileField> same) {
-        return new FileOutline(same, writer, durationUnits, filled, untyped, partitionedBy);
+        return new FileOutline(same, writer, durationUnits, filled, untyped, partitionedBy, rangeIndex);
     }
 
     private static String lowerName(FileField field) {
@@ -158,8 +164,20 @@ public record FileOutline(
                 .orElse(null);
     }
 
+    public Optional<String> valuesOutsideItsRows() {
+        return Optional.ofNullable(rangeIndex)
+                .filter(index -> !holds(index))
+                .map(
+                        index -> "Its index '" + index
+                                + "' is only a range in a note that pandas alone reads, so its values"
+                                + " would be lost. Write the file with to_parquet(index=True), or with index=False to leave it out.");
+    }
+
     /** Only a user may decide that such a field is to be bare bytes, which is all that a rewritten file would have. */
     public List<FileField> fieldsForNewTable(String location) {
+        valuesOutsideItsRows().ifPresent(problem -> {
+            throw ErrorCode.INVALID.error("Cannot make a table from " + location + ". " + problem);
+        });
         if (!untyped.isEmpty()) {
             throw ErrorCode.INVALID.error("Cannot make a table from " + location + ": '" + untyped.get(0)
                     + "' is an interval, variant, geometry or geography, and tables have no such type. Write it as"

@@ -48,7 +48,7 @@ final class MisleadingValues {
                         groups.get(i).getColumns().get(chunk.leaf().index()).getMeta_data();
                 Statistics statistics = stored.isSetStatistics() ? stored.getStatistics() : new Statistics();
                 // No filter reaches into a list or a map.
-                if (chunk.leaf().maxRepetition() > 0 || statistics.getNull_count() == chunk.values()) {
+                if (chunk.leaf().maxRepetition() > 0 || !FileOutline.mayHoldValue(stored)) {
                     continue;
                 }
                 byte[] min = statistics.isSetMin_value() ? statistics.getMin_value() : statistics.getMin();

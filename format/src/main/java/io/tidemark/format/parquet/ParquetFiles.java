@@ -28,6 +28,7 @@ import io.tidemark.format.parquet.write.FileWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
@@ -105,12 +106,32 @@ public final class ParquetFiles {
     /** By field id, a field that matches no column is one that its table has dropped. By name it is an error. */
     public ParquetSource inspect(String location, Schema schema, Binding binding) {
         TakeIn takeIn = store instanceof TakeIn shared ? shared : TakeIn.ofOneFile(store);
-        return asInput(
-                location,
-                () -> takeIn.surveyOf(location)
-                        .flatMap(survey -> takeIn.bind(survey, schema, binding))
-                        .orElseGet(
-                                () -> inTakeIn(takeIn, location, file -> file.bindChecked(schema, binding, takeIn))));
+        return asInput(location, () -> {
+            ParquetSource file = takeIn.surveyOf(location)
+                    .flatMap(survey -> takeIn.bind(survey, schema, binding))
+                    .orElseGet(() -> inTakeIn(takeIn, location, found -> found.bindChecked(schema, binding, takeIn)));
+            return binding.matchesByName() ? through(takeIn).checkMaps(file, schema, takeIn) : file;
+        });
+    }
+
+    /** Only its rows show whether a map repeats a key. Those of a large file are left to whoever reads them. */
+    private ParquetSource checkMaps(ParquetSource file, Schema schema, TakeIn takeIn) {
+        List<Column> maps =
+                schema.columns().stream().filter(ParquetFiles::hasMap).toList();
+        if (maps.isEmpty()) {
+            return file;
+        }
+        ParquetSource checking = file.withBinding(file.binding().withUnchecked(true));
+        if (!takeIn.holds(stored(file))) {
+            return takeIn.defersChecks() ? checking : file;
+        }
+        open(checking).rows(maps).forEachRemaining(row -> {});
+        return file;
+    }
+
+    private static boolean hasMap(Column column) {
+        return column.type() instanceof Type.MapOf
+                || Types.children(column.type()).stream().anyMatch(ParquetFiles::hasMap);
     }
 
     /**

@@ -24,7 +24,8 @@ public record SurveyedFiles(List<Outline> outlines, List<File> files) {
             Map<String, String> durationUnits,
             List<Integer> filled,
             List<String> untyped,
-            List<String> partitionedBy) {}
+            List<String> partitionedBy,
+            @Since(5) @Nullable String rangeIndex) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     record File(int outline, ParquetSource source, ValueCheck.@Nullable Verdict asStored, byte[] neverNull) {}
@@ -43,7 +44,8 @@ public record SurveyedFiles(List<Outline> outlines, List<File> files) {
                         its.durationUnits(),
                         its.filled().stream().boxed().toList(),
                         its.untyped(),
-                        its.partitionedBy()));
+                        its.partitionedBy(),
+                        its.rangeIndex()));
             }
             files.add(new File(
                     place,
@@ -92,7 +94,13 @@ public record SurveyedFiles(List<Outline> outlines, List<File> files) {
             BitSet filled = new BitSet();
             its.filled.forEach(filled::set);
             shared.add(takeIn.shared(new FileOutline(
-                    its.fields, its.writer, its.durationUnits, filled, its.untyped, its.partitionedBy)));
+                    its.fields,
+                    its.writer,
+                    its.durationUnits,
+                    filled,
+                    its.untyped,
+                    its.partitionedBy,
+                    its.rangeIndex)));
         }
         files.forEach(file -> takeIn.keep(
                 new Survey(shared.get(file.outline), file.source, file.asStored, BitSet.valueOf(file.neverNull))));

@@ -8,6 +8,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.footer.Chunk;
 import io.tidemark.format.parquet.footer.Footer;
 import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.LegacyCalendar;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.footer.StoredFile;
 import io.tidemark.format.parquet.page.LittleEndian;
@@ -188,14 +189,15 @@ final class ValueCheck {
         if (neverNull && (statistics.getNull_count() > 0 || kind == Kind.ALWAYS_NULL)) {
             throw refuse(leaf, HAS_NULLS);
         }
-        if (statistics.getNull_count() == chunk.values()) {
+        if (!FileOutline.mayHoldValue(stored)) {
             return null;
         }
         Instant safeFrom = footer.safeFrom().get(leaf.index());
         boolean boundsMatter =
                 Conversions.narrows(leaf, type) || kind == Kind.MILLIS || kind == Kind.DECIMAL || safeFrom != null;
         boolean bounded = isWhole(statistics.getMin_value(), leaf) && isWhole(statistics.getMax_value(), leaf);
-        boolean mustRead = (boundsMatter && !bounded) || anyValueCanFail(kind, type);
+        boolean mustRead =
+                (boundsMatter && !bounded) || anyValueCanFail(kind, type) || LegacyCalendar.AFTER_NAT.equals(safeFrom);
         if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE)) {
             findHiddenNaN(chunk, stored, statistics, column.name());
         }

@@ -51,13 +51,14 @@ public final class ColumnGuesser {
                 .toList();
     }
 
-    public static List<ColumnDefinition> ofJsonLines(InputStream input, Charset charset) {
+    public static List<ColumnDefinition> ofJsonLines(InputStream input, Charset charset, List<String> key) {
         TypeGuess row = new TypeGuess("row");
         new JsonLines<>(input, charset, json -> {
                     row.addJson(json);
                     return row;
                 })
                 .forEachRemaining(same -> {});
+        key.forEach(row::useAsKey);
         return row.fields().stream().map(ColumnDefinition::of).toList();
     }
 }

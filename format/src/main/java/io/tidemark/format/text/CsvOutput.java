@@ -12,7 +12,7 @@ import java.util.Map;
 
 /** Rows as RFC 4180 CSV under a header. Null is an empty cell, and empty text is {@code ""}. */
 final class CsvOutput implements TextOutput {
-    private static final QuoteStrategy QUOTES = new QuoteStrategy() {
+    private final QuoteStrategy quotes = new QuoteStrategy() {
         @Override
         public boolean quoteEmpty(int line, int field) {
             return true;
@@ -20,7 +20,7 @@ final class CsvOutput implements TextOutput {
 
         @Override
         public boolean quoteValue(int line, int field, String value) {
-            return needsQuotes(value);
+            return guardedLine || needsQuotes(value);
         }
     };
 
@@ -28,13 +28,16 @@ final class CsvOutput implements TextOutput {
     private final List<Column> columns;
     private final boolean rawText;
 
+    /** Such a line has all its values in quotes. Release 0.4.0 would otherwise read its apostrophes as text, in silence. */
+    private boolean guardedLine;
+
     CsvOutput(OutputStream output, List<Column> columns, CsvOptions options) {
         this(output, columns, options.apostrophes() == CsvOptions.Apostrophes.KEEP);
         csv.writeRecord(columns.stream().map(column -> guarded(column.name())).toList());
     }
 
     private CsvOutput(OutputStream output, List<Column> columns, boolean rawText) {
-        this.csv = CsvWriter.builder().quoteStrategy(QUOTES).build(output, StandardCharsets.UTF_8);
+        this.csv = CsvWriter.builder().quoteStrategy(quotes).build(output, StandardCharsets.UTF_8);
         this.columns = columns;
         this.rawText = rawText;
     }
@@ -42,10 +45,12 @@ final class CsvOutput implements TextOutput {
     @Override
     public void write(Object[] row) {
         String[] cells = new String[columns.size()];
+        guardedLine = false;
         for (int i = 0; i < cells.length; i++) {
             if (row[i] != null) {
                 String text = JsonValues.cellText(columns.get(i).type(), row[i]);
                 cells[i] = row[i] instanceof Number ? text : guarded(text);
+                guardedLine |= cells[i].length() > text.length();
             }
         }
         csv.writeRecord(cells);

@@ -42,7 +42,7 @@ public record InputRules(
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
-    private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{16,300}");
+    private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{16,300}(\\.0+)?");
     /** Such numbers are padded only so that they sort, as in {@code month=01} or {@code event_hour=07}. */
     private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
             + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
@@ -171,6 +171,9 @@ public record InputRules(
     }
 
     public void checkParquet(List<Column> columns, FileOutline file) {
+        file.valuesOutsideItsRows().ifPresent(problem -> {
+            throw ErrorCode.INVALID.error(problem);
+        });
         requireColumns(
                 columns,
                 i -> pathColumns.contains(columns.get(i).id())

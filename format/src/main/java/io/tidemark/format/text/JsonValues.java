@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.schema.Values;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -253,7 +255,12 @@ public final class JsonValues {
         } else {
             json.writeStartObject();
             for (Map.Entry<?, ?> entry : entries.entrySet()) {
-                json.writeFieldName(Values.text(map.key().type(), entry.getKey()));
+                String name = Values.text(map.key().type(), entry.getKey());
+                // Two such keys may show as one text, and a parser would drop an entry.
+                json.writeFieldName(
+                        entry.getKey() instanceof RawText && entries.size() > 1
+                                ? name + " (" + HexFormat.of().formatHex(RawText.bytesOf(entry.getKey())) + ")"
+                                : name);
                 write(map.value().type(), entry.getValue(), json);
             }
             json.writeEndObject();

@@ -11,6 +11,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
@@ -107,9 +108,10 @@ public final class RowInput {
         FileOutline outline = blamingInput(() -> files.outlineOf(location, Omissions.NOTE, omissions::addNote));
         Binding binding = bind.apply(outline);
         binding.constants().forEach((id, text) -> rules.checkSpelling(schema.column(id), text));
-        Iterator<Object[]> rows =
-                blamingInput(() -> files.open(files.inspectValues(location, schema, fields -> binding))
-                        .rows(columns, memory));
+        ParquetSource file = blamingInput(() -> files.inspectValues(location, schema, fields -> binding));
+        // Some faults show only in whole rows.
+        Iterator<Object[]> rows = blamingInput(() ->
+                files.open(file.withBinding(file.binding().withUnchecked(true))).rows(columns, memory));
         rules.checkParquet(columns, outline);
         Map<String, String> units = unitsIn(outline);
         if (!units.isEmpty()) {

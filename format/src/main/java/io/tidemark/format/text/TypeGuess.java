@@ -71,7 +71,11 @@ final class TypeGuess {
             }
             case VALUE_STRING -> {
                 String text = json.getText();
-                keep(FROM_TEXT);
+                if (number.addIfNotFinite(text)) {
+                    flat = true;
+                } else {
+                    keep(FROM_TEXT);
+                }
                 candidates.removeIf(type -> !fits(type, text));
             }
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
@@ -86,6 +90,13 @@ final class TypeGuess {
 
     Column column() {
         return new Column(0, name, type(), false);
+    }
+
+    void useAsKey(String field) {
+        TypeGuess guess = fields.get(field.toLowerCase(Locale.ROOT));
+        if (guess != null) {
+            guess.number.excludeDoubles();
+        }
     }
 
     List<Column> fields() {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,10 @@ class ColumnGuesserTest {
             9223372036854775808                       | string | string
             9007199254740993 0.5                      | string | string
             1234567890123456.78                       | string | string
+            1e-05 9.5 1e+16 1.5E-300                  | double | string
+            12E5 7                                    | string | string
+            NaN inf 1.5                               | double | string
+            NaN                                       | string | string
             007 8                                     | string | string
             +1 -0                                     | string | string
             2027-01-05T10:00:00.123456789             | string | string
@@ -52,7 +57,7 @@ class ColumnGuesserTest {
             """)
     void jsonNumbersComeBackExactly(String numbers, String type) {
         String json = lines(numbers);
-        List<ColumnDefinition> guessed = ColumnGuesser.ofJsonLines(stream(json), UTF_8);
+        List<ColumnDefinition> guessed = ColumnGuesser.ofJsonLines(stream(json), UTF_8, List.of());
         assertThat(guessed.get(0).type()).isEqualTo(type);
         List<Column> columns = Schemas.create(guessed, List.of()).columns();
         try (SystemScheduler scheduler = new SystemScheduler()) {
@@ -67,10 +72,22 @@ class ColumnGuesserTest {
     @ParameterizedTest
     @CsvSource({"NaN 1.5,double", "1e-400,string", "1e99999999999,string", "NaN 1234567890123456.78,string"})
     void jsonNumbersThatNoTypeHoldsGiveText(String numbers, String type) {
-        assertThat(ColumnGuesser.ofJsonLines(stream(lines(numbers)), UTF_8)
+        assertThat(ColumnGuesser.ofJsonLines(stream(lines(numbers)), UTF_8, List.of())
                         .get(0)
                         .type())
                 .isEqualTo(type);
+    }
+
+    @Test
+    void jsonsWordsForNumbersGiveADoubleAndAKeyIsNeverOne() {
+        assertThat(ColumnGuesser.ofJsonLines(stream(lines("1.5 \"NaN\"")), UTF_8, List.of())
+                        .get(0)
+                        .type())
+                .isEqualTo("double");
+        assertThat(ColumnGuesser.ofJsonLines(stream(lines("1.0 2.0")), UTF_8, List.of("v"))
+                        .get(0)
+                        .type())
+                .isEqualTo("decimal(38,1)");
     }
 
     private static String lines(String numbers) {

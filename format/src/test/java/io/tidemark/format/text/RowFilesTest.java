@@ -97,7 +97,7 @@ class RowFilesTest {
         List<Object[]> rows =
                 List.of(new Object[] {-1L, null, -1.5}, new Object[] {2L, "", null}, new Object[] {3L, "=A1", null});
         assertThat(new String(write(MediaType.CSV, PARCELS, rows), UTF_8))
-                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n3,'=A1,\r\n");
+                .isEqualTo("id,postcode,price\r\n-1,,-1.5\r\n2,\"\",\r\n\"3\",\"'=A1\",\r\n");
     }
 
     @ParameterizedTest
@@ -277,7 +277,7 @@ class RowFilesTest {
                         "timestamptz",
                         "string");
         String json = "{\"a\":\"1\",\"b\":1,\"c\":[{\"d\":null}]}\n{\"B\":1.5,\"c\":[{\"d\":true}]}";
-        assertThat(ColumnGuesser.ofJsonLines(new ByteArrayInputStream(json.getBytes(UTF_8)), UTF_8))
+        assertThat(ColumnGuesser.ofJsonLines(new ByteArrayInputStream(json.getBytes(UTF_8)), UTF_8, List.of()))
                 .extracting(column -> column.name() + ":" + column.type().replace(" ", ""))
                 .containsExactly("a:string", "b:double", "c:list<struct<d:boolean>>");
     }

@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.footer;
 
 import io.tidemark.format.parquet.footer.Meaning.Kind;
+import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.Type;
 import java.time.Instant;
 import java.util.Arrays;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * zone offsets. Parquet's readers take the same numbers for other days.
  */
 public final class LegacyCalendar {
+    /** Where fastparquet writes no nulls, the one time before this stands for a missing one. */
+    public static final Instant AFTER_NAT = Micros.toInstant(Long.MIN_VALUE + 1);
+
     private static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
     private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
     private static final String SPARK = "org.apache.spark.";
@@ -30,11 +34,13 @@ public final class LegacyCalendar {
 
     private final Map<String, String> notes = new HashMap<>();
     private final boolean legacyHive;
+    private final boolean byFastparquet;
 
     LegacyCalendar(FileMetaData metadata) {
         for (KeyValue note : Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
             notes.put(note.getKey(), Objects.requireNonNullElse(note.getValue(), ""));
         }
+        byFastparquet = String.valueOf(metadata.getCreated_by()).startsWith("fastparquet");
         // Hive left no note before it had a choice, and then shows only by the name of its schema.
         legacyHive = notes.containsKey(HIVE_PROLEPTIC)
                 ? "false".equals(notes.get(HIVE_PROLEPTIC))
@@ -62,12 +68,19 @@ public final class LegacyCalendar {
     Map<Integer, Instant> safeFrom(List<Leaf> leaves) {
         Map<Integer, Instant> times = new HashMap<>();
         for (Leaf leaf : leaves) {
-            Instant time = safeFrom(leaf.meaning());
+            Instant time = mayHoldNaT(leaf) ? AFTER_NAT : safeFrom(leaf.meaning());
             if (time != null) {
                 times.put(leaf.index(), time);
             }
         }
         return Map.copyOf(times);
+    }
+
+    private boolean mayHoldNaT(Leaf leaf) {
+        return byFastparquet
+                && leaf.maxDefinition() == 0
+                && Set.of(Kind.MILLIS, Kind.MICROS, Kind.NANOS, Kind.TIME_MICROS)
+                        .contains(leaf.meaning().kind());
     }
 
     /** The earliest time that means the same to everyone, or null if all of the column's do. */

@@ -4,10 +4,13 @@ import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one field of a row from the cursors of its stored columns. Cursors are indexed as in the projection. */
@@ -71,8 +74,9 @@ sealed interface FieldReader {
         }
     }
 
-    /** A list, map or struct, whose stored columns are {@code [firstCursor, endCursor)}. */
-    record Nested(Column column, FileField field, List<FieldReader> children, int firstCursor, int endCursor)
+    /** A list, map or struct, whose stored columns are {@code [firstCursor, endCursor)}. If {@code exact}, a map that repeats a key is an error. Otherwise its last entry counts. */
+    record Nested(
+            Column column, FileField field, List<FieldReader> children, int firstCursor, int endCursor, boolean exact)
             implements FieldReader {
         @Override
         public @Nullable Object read(Cursor[] cursors) {
@@ -116,8 +120,13 @@ sealed interface FieldReader {
 
         private Object map(Cursor[] cursors) {
             Map<@Nullable Object, @Nullable Object> entries = new LinkedHashMap<>();
+            Set<@Nullable Object> keys = new HashSet<>();
             do {
-                entries.put(children.get(0).read(cursors), children.get(1).read(cursors));
+                Object key = children.get(0).read(cursors);
+                if (exact && !keys.add(Values.comparable(key))) {
+                    throw cursors[firstCursor].damaged("a map has one key twice, and a table keeps one value for each");
+                }
+                entries.put(key, children.get(1).read(cursors));
             } while (cursors[firstCursor].repetition() > field.repetition());
             return entries;
         }

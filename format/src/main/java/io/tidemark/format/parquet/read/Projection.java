@@ -267,7 +267,8 @@ public final class Projection {
             sources.add(new Source(field.firstLeaf(), null, false, List.copyOf(nullLevelsAround)));
             children.add(new FieldReader.Witness(first, field.repetition()));
         }
-        return new FieldReader.Nested(column, field, children, first, sources.size());
+        return new FieldReader.Nested(
+                column, field, children, first, sources.size(), binding.unchecked() && binding.matchesByName());
     }
 
     private static Shape shape(Type type) {

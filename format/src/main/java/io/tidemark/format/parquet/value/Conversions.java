@@ -1,6 +1,7 @@
 package io.tidemark.format.parquet.value;
 
 import io.tidemark.format.parquet.footer.Leaf;
+import io.tidemark.format.parquet.footer.LegacyCalendar;
 import io.tidemark.format.parquet.footer.Meaning.Kind;
 import io.tidemark.format.parquet.page.LittleEndian;
 import io.tidemark.format.schema.Type;
@@ -70,6 +71,9 @@ public final class Conversions {
         Conversion whole = exact && leaf.meaning().kind() == Kind.INT96 && type != Type.Primitive.LONG
                 ? new ExactTimes(plain)
                 : plain;
+        if (LegacyCalendar.AFTER_NAT.equals(safeFrom)) {
+            return exact ? new MissingTimes(whole) : whole;
+        }
         return safeFrom == null ? whole : new LegacyTimes(whole, safeFrom, exact);
     }
 

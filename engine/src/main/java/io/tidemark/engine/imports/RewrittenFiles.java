@@ -1,0 +1,63 @@
+package io.tidemark.engine.imports;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.Storage;
+import io.tidemark.engine.cleanup.FileVersion;
+import io.tidemark.engine.cleanup.ReleasedFiles;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A table takes each path once, so the rows of a file that has replaced a taken one would be passed over in silence. */
+record RewrittenFiles(Storage node, TableState table) {
+    private static final int PARALLEL_READS = 32;
+
+    /** @param taken by location, files that the table has taken, as they are now */
+    void requireNoneAmong(Map<String, ObjectInfo> taken) {
+        if (taken.isEmpty()) {
+            return;
+        }
+        Map<Long, ObjectInfo> doubted = new HashMap<>();
+        taken.values().forEach(file -> doubted.put(FileVersion.pathOf(file.location()), file));
+        Map<Long, FileVersion> others = new TreeMap<>();
+        Consumer<FileVersion> compare = then -> {
+            if (doubted.get(then.path()) instanceof ObjectInfo now) {
+                if (now.etag().equals(then.etag()) && now.size() == then.size()) {
+                    doubted.remove(then.path());
+                    others.remove(then.path());
+                } else {
+                    others.put(then.path(), then);
+                }
+            }
+        };
+        table.retainedFilesInSteps()
+                .forEach(step -> step.stream()
+                        .map(DataFile::source)
+                        .filter(file -> taken.containsKey(file.location()))
+                        .map(FileVersion::of)
+                        .forEach(compare));
+        if (doubted.size() > others.size()) {
+            new ReleasedFiles(node, table.paths()).versions().forEach(compare);
+        }
+        node.scheduler().map(List.copyOf(others.values()), PARALLEL_READS, then -> {
+            ObjectInfo now = Objects.requireNonNull(doubted.get(then.path()));
+            if (now.size() != then.size()
+                    || !then.hasContentOf(
+                            FileVersion.of(node.parquet().inspectUnchecked(now.location(), _ -> Binding.BY_NAME)))) {
+                throw ErrorCode.INVALID.error(
+                        "Cannot import " + now.location() + ": it has been rewritten since table '"
+                                + table.name()
+                                + "' took it, and a path is taken only once. To add its rows, give it a new name."
+                                + " If the table still reads the earlier file, put that back or run `tidemark repair`.");
+            }
+            return then;
+        });
+    }
+}
