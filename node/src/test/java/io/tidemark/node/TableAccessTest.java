@@ -84,7 +84,7 @@ class TableAccessTest {
         for (String name : List.of("hr", "shipments", "depot_1")) {
             String expected = name.equals("depot_1") ? "20" : "403";
             assertThat(send("POST", all, "{\"namespace\": [\"" + name + "\"]}")).startsWith(expected);
-            root.post(all, "{'namespace': ['" + name + "']}");
+            root.undescribed("POST", all, "{\"namespace\": [\"" + name + "\"]}");
             assertThat(send("POST", all + "/" + name + "/properties", owner)).startsWith(expected);
             assertThat(send("DELETE", all + "/" + name, "")).startsWith(expected);
         }
