@@ -6,4 +6,6 @@
 
 **Fix.** `ValuesFile` gets the format and all the options. It refuses Parquet and Arrow by name. That costs nothing.
 
+A test of that fix found that the file also escaped the rules for unclear CSV. An all-quoted `""`, and `1.234` beside semicolons, deleted rows that were not meant. Both are now refused as in any input, and so is a charset that the file's own mark contradicts. `csvThatCouldMeanTwoThingsIsRefused` failed before that.
+
 **Test.** `ValuesFileTest.theOptionsOfInputApply`. The old class took no such options, so only the tester's script could be seen to fail on it.

@@ -74,7 +74,7 @@ public final class LookupCommand extends ReadingCommand {
                 new CsvOptions(
                         StandardCharsets.UTF_8,
                         CsvOptions.EmptyRows.AUTO,
-                        CsvOptions.QuotedEmpty.AUTO,
+                        CsvOptions.QuotedEmpty.TEXT,
                         Apostrophes.of(rawText() && !guardedText, guardedText)));
         Read read = lookupRead();
         if (count) {

@@ -17,21 +17,20 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values to look up: one a line, or CSV or JSON under the names of the index's columns. */
 final class ValuesFile {
     private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
-    private static final Pattern FUNCTION = Pattern.compile("\\w+\\((.+)\\)");
     private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
     private final Path path;
     private final boolean isJson;
     private final boolean namedCsv;
-    private final boolean emptyIsNull;
+    private final CsvOptions options;
     private final Apostrophes apostrophes;
     private final String text;
 
@@ -43,12 +42,15 @@ final class ValuesFile {
         this.path = path;
         this.isJson = format == null ? NAME_OF_JSON.matcher(path.toString()).matches() : format != FileFormat.CSV;
         this.namedCsv = format == null ? NAME_OF_CSV.matcher(path.toString()).matches() : format == FileFormat.CSV;
-        this.emptyIsNull = options.quotedEmpty() == CsvOptions.QuotedEmpty.NULL;
+        this.options = options;
         this.apostrophes = options.apostrophes();
         try {
             this.text = Files.readString(path, options.charset()).replaceFirst("^\uFEFF", "");
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot read " + options.charset() + " text from " + path + ": " + e, e);
+        }
+        if (text.startsWith(new String("\uFEFF".getBytes(StandardCharsets.UTF_8), options.charset()))) {
+            throw ErrorCode.INVALID.error(path + " is marked as UTF-8. Leave --charset out.");
         }
     }
 
@@ -75,11 +77,11 @@ final class ValuesFile {
             List<String> columns = columnNames.get();
             List<String> header = namesIn(lines.getFirst());
             List<Integer> fields = columns.stream()
-                    .map(column -> fieldOf(column, header))
+                    .map(column -> fieldOf(column, header, columns))
                     .takeWhile(field -> field >= 0)
                     .toList();
             if (!fields.isEmpty()
-                    && columns.stream().skip(fields.size()).anyMatch(column -> fieldOf(column, header) >= 0)) {
+                    && columns.stream().skip(fields.size()).anyMatch(column -> fieldOf(column, header, columns) >= 0)) {
                 throw ErrorCode.INVALID.error("Its first line names later columns of the index, but not '"
                         + columns.get(fields.size()) + "'");
             }
@@ -110,11 +112,23 @@ final class ValuesFile {
         return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
     }
 
-    /** A term such as {@code upper(postcode)} may go by its column's name. */
-    private static int fieldOf(String term, List<String> header) {
+    /** A term such as {@code upper(to.postcode)} may go by a shorter name, unless that could be another term's. */
+    private static int fieldOf(String term, List<String> header, List<String> terms) {
+        List<String> others = terms.stream()
+                .filter(other -> !other.equals(term))
+                .flatMap(ValuesFile::namesOf)
+                .toList();
+        return Stream.concat(namesOf(term).limit(1), namesOf(term).filter(name -> !others.contains(name)))
+                .filter(header::contains)
+                .findFirst()
+                .map(header::indexOf)
+                .orElse(-1);
+    }
+
+    private static Stream<String> namesOf(String term) {
         String name = term.strip().toLowerCase(Locale.ROOT);
-        Matcher call = FUNCTION.matcher(name);
-        return !header.contains(name) && call.matches() ? fieldOf(call.group(1), header) : header.indexOf(name);
+        String path = name.replaceAll("\\w+\\(|\\)|\\[]", "");
+        return Stream.of(name, path, path.substring(path.lastIndexOf('.') + 1));
     }
 
     private List<Object> plain(List<String> lines, Function<String, Object> ofLine) {
@@ -122,9 +136,9 @@ final class ValuesFile {
     }
 
     /** None if the line is no CSV. */
-    private static List<String> namesIn(String line) {
+    private List<String> namesIn(String line) {
         try {
-            return records(line).stream()
+            return records(line, List.of()).stream()
                     .flatMap(List::stream)
                     .map(name -> Objects.requireNonNullElse(name, "").strip().toLowerCase(Locale.ROOT))
                     .toList();
@@ -133,23 +147,20 @@ final class ValuesFile {
         }
     }
 
-    private static List<List<@Nullable String>> records(String csv) {
-        return RowInput.cellsOf(new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)), StandardCharsets.UTF_8);
+    private List<List<@Nullable String>> records(String csv, List<Integer> used) {
+        return RowInput.cellsOf(new ByteArrayInputStream(csv.getBytes(options.charset())), options, used);
     }
 
     private List<Object> cells(List<Integer> fields, int width) {
         List<Object> values = new ArrayList<>();
-        records(text).stream().skip(1).forEach(cells -> {
+        records(text, fields).stream().skip(1).forEach(cells -> {
             if (cells.size() != width) {
                 throw ErrorCode.INVALID.error(
                         "The row " + cells + " has " + cells.size() + " fields, and the header has " + width
                                 + ". Put quotes around a value that holds the separator.");
             }
             List<@Nullable String> tuple = new ArrayList<>();
-            fields.forEach(field -> tuple.add(
-                    cells.get(field) instanceof String cell && !(emptyIsNull && cell.isEmpty())
-                            ? apostrophes.read(cell)
-                            : null));
+            fields.forEach(field -> tuple.add(cells.get(field) instanceof String cell ? apostrophes.read(cell) : null));
             Object value = tuple.size() == 1 ? tuple.getFirst() : tuple;
             if (value != null) {
                 values.add(value);

@@ -71,7 +71,23 @@ class ValuesFileTest {
     }
 
     @Test
+    void csvThatCouldMeanTwoThingsIsRefused() throws IOException {
+        assertThatThrownBy(() -> read("a.csv", "'id','email'\n'9',''\n", "email"))
+                .hasMessageContaining("--quoted-empty");
+        assertThatThrownBy(() -> read("a.csv", "id;grams\n9;1.234\n", "grams")).hasMessageContaining("thousands");
+        assertThat(read("a.csv", "id;grams\n9;1.234\n", "id")).containsExactly("9");
+
+        Path marked = Files.writeString(dir.resolve("b.csv"), "\uFEFFid\n9\n");
+        assertThatThrownBy(() -> new ValuesFile(marked, null, CsvOptions.ofHeader("text/csv; charset=windows-1252")))
+                .hasMessageContaining("marked as UTF-8");
+    }
+
+    @Test
     void noColumnOfTheIndexIsDroppedFromCsv() throws IOException {
+        for (String term : List.of("postcode[]", "to.postcode", "upper(stops[].postcode)")) {
+            assertThat(read("a.csv", "depot,postcode\n1,e1\n", "depot", term)).containsExactly(List.of("1", "e1"));
+        }
+        assertThat(read("a.csv", "town\nYork\n", "town", "to.town")).containsExactly("York");
         assertThat(read("a.csv", "depot,postcode\n1,e1\n", "depot", "upper(trim(postcode))"))
                 .containsExactly(List.of("1", "e1"));
         assertThatThrownBy(() -> read("a.csv", "depot,postcode\n1,e1\n", "depot", "day", "postcode"))

@@ -121,7 +121,7 @@ final class CsvRows extends Lookahead<Object[]> {
         return column.type() == Type.Primitive.STRING ? options.apostrophes().read(cell) : FormulaGuard.restore(cell);
     }
 
-    private boolean emptyIsNull() {
+    static boolean emptyIsNull(boolean allQuoted, CsvOptions options) {
         if (allQuoted && options.quotedEmpty() == CsvOptions.QuotedEmpty.AUTO) {
             throw ErrorCode.INVALID.error(
                     "The file quotes every value, so \"\" could be null or empty text. Say which with"
@@ -132,7 +132,9 @@ final class CsvRows extends Lookahead<Object[]> {
 
     private @Nullable Object parse(Column column, String cell) {
         Type type = column.type();
-        if (cell.isEmpty() && (type == Type.Primitive.STRING || type == Type.Primitive.BINARY) && emptyIsNull()) {
+        if (cell.isEmpty()
+                && (type == Type.Primitive.STRING || type == Type.Primitive.BINARY)
+                && emptyIsNull(allQuoted, options)) {
             return null;
         }
         if (type == Type.Primitive.STRING) {
@@ -141,12 +143,16 @@ final class CsvRows extends Lookahead<Object[]> {
         String text = cell.strip();
         reading.enter(column);
         reading.checkSpelling(column, text);
+        requireClearNumber(lines, text);
+        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text, reading);
+    }
+
+    static void requireClearNumber(CsvLines lines, String text) {
         // Spreadsheets save with semicolons where the comma is the decimal mark, and there 1.234 is over a thousand.
         if (lines.separator() == ';' && THOUSANDS_OR_FRACTION.matcher(text).matches()) {
             throw ErrorCode.INVALID.error(
                     "In a file with semicolons, '" + text + "' could be thousands or a fraction. Write "
                             + text.replace(".", "") + " or " + text + "0, or save the file with commas.");
         }
-        return text.isEmpty() && type != Type.Primitive.BINARY ? null : JsonValues.parseCell(type, text, reading);
     }
 }

@@ -21,7 +21,6 @@ import io.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -133,15 +132,27 @@ public final class RowInput {
     }
 
     /** The cells of a CSV file's records, its header first, as they stand. An empty one with no quotes is null. */
-    public static List<List<@Nullable String>> cellsOf(InputStream input, Charset charset) {
-        CsvLines lines = new CsvLines(input, charset);
-        List<List<@Nullable String>> cells = new ArrayList<>();
-        lines.forEachRemaining(line -> {
-            if (!line.empty()) {
-                cells.add(line.cells());
+    public static List<List<@Nullable String>> cellsOf(InputStream input, CsvOptions options, List<Integer> used) {
+        CsvLines lines = new CsvLines(input, options.charset());
+        List<List<@Nullable String>> records = new ArrayList<>();
+        boolean allQuoted = true;
+        while (lines.hasNext()) {
+            CsvLines.Line line = lines.next();
+            if (line.empty()) {
+                continue;
             }
-        });
-        return cells;
+            allQuoted &= line.allQuoted();
+            List<@Nullable String> cells = line.cells();
+            for (int field : used) {
+                String cell = field < cells.size() ? cells.get(field) : null;
+                if (cell != null) {
+                    CsvRows.requireClearNumber(lines, cell.strip());
+                    cells.set(field, cell.isEmpty() && CsvRows.emptyIsNull(allQuoted, options) ? null : cell);
+                }
+            }
+            records.add(cells);
+        }
+        return records;
     }
 
     /** The location is left out of errors, since it is often that of a scratch copy. */
