@@ -3,6 +3,7 @@ package io.tidemark.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.Match;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -29,6 +30,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of Iceberg Java appends after it has scanned the table, while another writer commits. */
@@ -203,6 +205,82 @@ class ReadThenAppendTest extends WithJavaCatalog {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"manifests,spark", "streams,spark", "plain,spark", "default,presto"})
+    void anEngineThatPlansForItselfMayHaveReadThoughNoReportCame(String warehouse, String engine) throws IOException {
+        String name = "unreported_" + warehouse;
+        create(name, KEYED);
+        try (RESTCatalog reader = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Table table = reader.loadTable(name(name));
+            otherWrites(name, 1);
+            assertThatThrownBy(() -> insertAs(engine, table, 1)).hasMessageContaining("has written one of its keys");
+            assertThat(cluster.scan(name)).contains(List.of("1", "other"));
+            insertAs(engine, table, 1);
+            insertAs(engine, table, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"default,spark", "writers,presto"})
+    void anInsertThatIsKnownToHaveReadNothingReplacesAnyRow(String warehouse, String engine) throws IOException {
+        String name = "blind_" + warehouse;
+        create(name, KEYED);
+        try (RESTCatalog writer = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Table table = writer.loadTable(name(name));
+            otherWrites(name, 1);
+            insertAs(engine, table, 1);
+        }
+        assertThat(cluster.scan(name)).contains(List.of("1", "own"));
+    }
+
+    @Test
+    void eachOfTrinosStatementsIsJudgedFromItsOwnStart() throws IOException {
+        create("overlapping", KEYED);
+        Transaction stale = beginAsTrino("overlapping", 1);
+        otherWrites("overlapping", 1);
+        Transaction later = beginAsTrino("overlapping", 1);
+        for (int id = 2; id < 8; id++) {
+            beginAsTrino("overlapping", id).commitTransaction();
+        }
+        assertThatThrownBy(stale::commitTransaction).hasMessageContaining("has written one of its keys");
+        assertThat(cluster.scan("overlapping")).contains(List.of("1", "other"));
+        later.commitTransaction();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "key",
+                "condition",
+                "key_compact",
+                "condition_compact",
+                "compact_key_compact",
+                "compact_condition"
+            })
+    void aStatementBringsBackNoRowThatWasDeletedAfterItsRead(String steps) throws IOException {
+        String name = "deleted_" + steps;
+        Table table = create(name, KEYED);
+        insert(table.newAppend(), table, 1);
+        insert(table.newAppend(), table, 2);
+        var ours = cluster.client.table(name);
+        ours.writer().delete("before", List.<Object[]>of(new Object[] {2}));
+        table.refresh();
+        scan(table);
+        DataFile deletedSince = rowOf(table, 1);
+        DataFile deletedBefore = rowOf(table, 2);
+        for (String step : steps.split("_", -1)) {
+            switch (step) {
+                case "key" -> ours.writer().delete("since", List.<Object[]>of(new Object[] {1}));
+                case "condition" -> ours.deleteWhere("since", "id", Match.in(List.of(1)));
+                default -> ours.compact();
+            }
+        }
+        assertThatThrownBy(() -> commit(table.newAppend(), deletedSince))
+                .hasMessageContaining("has deleted one of its keys");
+        commit(table.newAppend(), deletedBefore);
+        assertThat(cluster.scan(name)).containsExactlyInAnyOrder(List.of("0", "own"), List.of("2", "own"));
+    }
+
     @Test
     void aTableCanForbidEveryCommitSinceTheRead() throws IOException {
         Table table = create("strict", Map.of("tidemark.rebase-appends", "false"));
@@ -250,6 +328,23 @@ class ReadThenAppendTest extends WithJavaCatalog {
 
     private static void insert(AppendFiles append, Table table, int id) {
         commit(append, rowOf(table, id));
+    }
+
+    private static void insertAs(String engine, Table table, int id) {
+        table.newAppend()
+                .appendFile(rowOf(table, id))
+                .set("engine-name", engine)
+                .commit();
+    }
+
+    private static Transaction beginAsTrino(String name, int id) {
+        Table table = catalog.loadTable(name(name));
+        Transaction insert = table.newTransaction();
+        insert.newAppend()
+                .appendFile(rowOf(table, id))
+                .set("trino_query_id", "q")
+                .commit();
+        return insert;
     }
 
     private static DataFile rowOf(Table table, int id) {

@@ -393,6 +393,7 @@ public final class IcebergCatalog {
                 call.caller,
                 Cookies.of(call.headers),
                 call.client == ClientKind.WRITER,
+                call.client.plansOnServer(),
                 ClientKind.deletesFilesAfter503(call.headers));
         Optional<TableCommitter.Appended> appended;
         try {
@@ -402,6 +403,7 @@ public final class IcebergCatalog {
             if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {
                 SessionReads reads = call.reads(handle);
                 reads.noteRefusal();
+                reads.noteOpening(handle.loadedAt());
                 return call.leaving(handle.withNoRead(), reads, Reply.error(e));
             }
             throw e;
@@ -460,6 +462,9 @@ public final class IcebergCatalog {
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
         SessionReads reads = call.reads(anew);
         int mark = reads.noteLoad(anew.loadedAt());
+        if (open.filter(handle -> handle.uuid().equals(anew.uuid())).isEmpty()) {
+            reads.noteOpening(anew.loadedAt());
+        }
         JsonNode metadata = loaded.metadata();
         String location = loaded.location();
         if (LoadMark.isServedFor(loaded.table())

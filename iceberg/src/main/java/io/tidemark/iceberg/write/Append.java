@@ -30,7 +30,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -45,9 +44,6 @@ final class Append {
 
     /** Lower ids could be taken for instants. Clients draw theirs from 63 random bits. */
     private static final long LOWEST_SNAPSHOT_ID = 1L << 32;
-
-    /** Iceberg Java numbers the manifest list of each attempt. */
-    private static final Pattern LATER_ATTEMPT = Pattern.compile("/snap-[0-9]+-([2-9]|[1-9][0-9]+)-[^/]+$");
 
     private static final int PARALLEL_READS = 16;
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
@@ -124,7 +120,7 @@ final class Append {
         // After a conflict its base came later than any read.
         return summary.rebasesItself()
                 && (!sender.hidesItsReads(state)
-                        || (LATER_ATTEMPT.matcher(last().manifestListLocation()).find()
+                        || (ClientFiles.isLaterAttempt(last())
                                 && new WritesSince(state, base - 1, false).addedAFileBy(base)));
     }
 
@@ -139,10 +135,8 @@ final class Append {
     }
 
     void requireCurrentRead(TableState state, ClientFiles files, Sender sender) {
-        if (forbidsRebasing(state)
-                && summary.rebasesItself()
-                && oldestRead(state, files, sender) instanceof Long readAt) {
-            new WritesSince(state, readAt, true).requireNone();
+        if (forbidsRebasing(state) && summary.rebasesItself()) {
+            sinceRead(state, files, sender).ifPresent(WritesSince::requireNone);
         }
     }
 
@@ -151,12 +145,28 @@ final class Append {
         if (!state.schema().keyed() || !summary.byEngine() || !summary.rebasesItself()) {
             return Optional.empty();
         }
-        if (oldestRead(state, files, sender) instanceof Long readAt) {
-            return Optional.of(new WritesSince(state, readAt, true));
-        }
         return sender.hidesItsReads(state) && !isSaidToBeBlind(state, sender)
                 ? Optional.of(WritesSince.anyRead(state))
-                : Optional.empty();
+                : sinceRead(state, files, sender);
+    }
+
+    private Optional<WritesSince> sinceRead(TableState state, ClientFiles files, Sender sender) {
+        return Stream.concat(Stream.ofNullable(oldestRead(state, files, sender)), unreportedReads(state, files, sender))
+                .min(Long::compare)
+                .map(readAt -> new WritesSince(state, readAt, true));
+    }
+
+    /**
+     * An engine that plans for itself shows a scan only by a report, which may be lost or never sent. So it counts as having
+     * read what its statement began from. Trino's first attempt is built on just that, however many statements run at once.
+     */
+    private Stream<Long> unreportedReads(TableState state, ClientFiles files, Sender sender) {
+        if (!summary.ofStatement() || sender.onlyWrites() || (sender.offeredPlans() && summary.takesOfferedPlans())) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                sender.readsOf(state).flatMap(SessionReads::opened).stream(),
+                Stream.of(asInput(() -> Json.read("manifest", () -> files.firstBaseOf(snapshots.getFirst())))));
     }
 
     /** The earliest instant at which it may have looked for its keys. */

@@ -15,8 +15,9 @@ import org.apache.iceberg.SnapshotSummary;
  * @param notes the entries that the writer added to Iceberg's own
  * @param rebasesItself Iceberg Java made it, which answers a conflict by committing the same files on the newer snapshot
  * @param byEngine it is the result of a statement, which may have been an insert of only the keys that it did not find
+ * @param takesOfferedPlans its engine is known to let the server plan if it is told to, which Trino does not
  */
-record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine) {
+record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine, boolean takesOfferedPlans) {
     private static final Pattern ROUTINE = Pattern.compile("(added|total|manifests)-.*|changed-partition-count"
             + "|entries-processed|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version"
             + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)");
@@ -31,14 +32,13 @@ record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean b
         Map<String, String> notes = new TreeMap<>();
         snapshots.forEach(snapshot -> notes.putAll(snapshot.summary()));
         boolean rebasesItself = notes.getOrDefault("iceberg-version", "").startsWith("Apache Iceberg");
-        boolean byEngine = notes.containsKey("engine-name")
-                || notes.containsKey("spark.app.id")
-                || notes.containsKey("trino_query_id");
+        boolean bySpark = "spark".equals(notes.get("engine-name")) || notes.containsKey("spark.app.id");
+        boolean byEngine = bySpark || notes.containsKey("engine-name") || notes.containsKey("trino_query_id");
         notes.keySet().removeIf(name -> ROUTINE.matcher(name).matches());
         if (notes.toString().length() > MAX_CHARACTERS) {
             throw Updates.refuse("keep the snapshot's properties", "they are over " + MAX_CHARACTERS + " characters");
         }
-        return new AppendSummary(notes, rebasesItself, byEngine);
+        return new AppendSummary(notes, rebasesItself, byEngine, bySpark);
     }
 
     /** Spark's streaming writer reads earlier snapshots only to skip a repeated epoch, which the request id does too. */

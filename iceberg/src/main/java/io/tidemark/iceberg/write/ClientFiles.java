@@ -1,9 +1,13 @@
 package io.tidemark.iceberg.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.iceberg.metadata.IcebergPaths;
+import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.StoreFileIO;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
@@ -25,6 +30,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.SnapshotParser;
 
 /**
  * What a client's snapshots add, read from the manifests that it wrote.
@@ -35,7 +41,15 @@ import org.apache.iceberg.PartitionSpec;
  * @param io reads the data and delete files, from the places that the table may
  */
 record ClientFiles(
-        List<String> data, List<DeleteFile> deletes, List<String> metadata, List<Integer> marks, StoreFileIO io) {
+        List<String> data,
+        List<DeleteFile> deletes,
+        List<String> metadata,
+        List<Integer> marks,
+        StoreFileIO io,
+        StoreFileIO metadataIo) {
+    /** Iceberg Java numbers the manifest list of each attempt. */
+    private static final Pattern LATER_ATTEMPT = Pattern.compile("(/snap-[0-9]+)-(?:[2-9]|[1-9][0-9]+)-([^/]+)$");
+
     static ClientFiles read(
             ObjectStore store, ImportPolicy policy, TablePaths paths, List<org.apache.iceberg.Snapshot> snapshots) {
         StoreFileIO metadataIo = new StoreFileIO(
@@ -47,13 +61,13 @@ record ClientFiles(
                 store,
                 path -> IcebergPaths.keyOf(store, paths.incoming(), path)
                         .orElseGet(() -> policy.check(IcebergPaths.toUri(path))));
-        ClientFiles files =
-                new ClientFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo);
+        ClientFiles files = new ClientFiles(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), dataIo, metadataIo);
         for (org.apache.iceberg.Snapshot snapshot : snapshots) {
             files.metadata.add(metadataIo.locate(snapshot.manifestListLocation()));
             for (ManifestFile manifest : snapshot.allManifests(metadataIo)) {
                 if (Objects.equals(manifest.snapshotId(), snapshot.snapshotId())) {
-                    files.add(manifest, metadataIo);
+                    files.add(manifest);
                 }
             }
             boolean asItSays = DataOperations.APPEND.equals(snapshot.operation())
@@ -65,6 +79,30 @@ record ClientFiles(
             }
         }
         return files;
+    }
+
+    static boolean isLaterAttempt(org.apache.iceberg.Snapshot snapshot) {
+        return LATER_ATTEMPT.matcher(snapshot.manifestListLocation()).find();
+    }
+
+    /** The instant on which the client built this snapshot at its first attempt, whose list it keeps until the commit ends. */
+    long firstBaseOf(org.apache.iceberg.Snapshot snapshot) {
+        if (!isLaterAttempt(snapshot)) {
+            return snapshot.sequenceNumber() - 1;
+        }
+        JsonNode first = ((ObjectNode) Json.parse(SnapshotParser.toJson(snapshot)))
+                .put(
+                        "manifest-list",
+                        LATER_ATTEMPT.matcher(snapshot.manifestListLocation()).replaceFirst("$1-1-$2"));
+        try {
+            return SnapshotParser.fromJson(first.toString()).allManifests(metadataIo).stream()
+                            .filter(manifest -> Objects.equals(manifest.snapshotId(), snapshot.snapshotId()))
+                            .mapToLong(ManifestFile::sequenceNumber)
+                            .reduce(snapshot.sequenceNumber(), Math::min)
+                    - 1;
+        } catch (MissingObjectException notKept) {
+            return snapshot.sequenceNumber() - 1;
+        }
     }
 
     Stream<String> deletesInStore() {
@@ -90,7 +128,7 @@ record ClientFiles(
         }
     }
 
-    private void add(ManifestFile manifest, StoreFileIO metadataIo) {
+    private void add(ManifestFile manifest) {
         if (manifest.hasDeletedFiles()) {
             throw Updates.refuse("take " + manifest.path() + ", which removes files", Append.ONLY_APPENDS);
         }

@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * The client that commits.
  *
  * @param onlyWrites its options say that its appends rest on nothing that it has read
+ * @param offeredPlans it was told to let the server plan its scans
  * @param deletesAfter503 see {@link OwnCopies}
  */
-public record Sender(Caller caller, Cookies cookies, boolean onlyWrites, boolean deletesAfter503) {
+public record Sender(
+        Caller caller, Cookies cookies, boolean onlyWrites, boolean offeredPlans, boolean deletesAfter503) {
     /** Without the table's cookie nothing shows whether it has read. A server before level 4 may have set none. */
     boolean hidesItsReads(TableState table) {
         return table.header().level() > FeatureLevel.LEAST && handleOf(table).isEmpty();

@@ -3,6 +3,7 @@ package io.tidemark.iceberg.write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
  */
 public final class SessionReads {
     private static final String PREFIX = Cookies.PREFIX + "read.";
-    private static final Pattern FORM = Pattern.compile("([0-9]{1,9})\\.([0-9]{1,18})(\\.old)?|since\\.([0-9]{1,18})");
+    private static final Pattern FORM =
+            Pattern.compile("([0-9]{1,9})\\.([0-9]{1,18})(\\.old)?|since\\.([0-9]{1,18})|opened\\.([0-9]{1,18})");
     /** A scan keeps its own cookie for this many times the highest power of two that divides its number. */
     private static final int KEPT_APART = 4;
 
@@ -34,6 +36,9 @@ public final class SessionReads {
     /** A scan of an earlier snapshot is time travel. */
     private long since = Long.MAX_VALUE;
 
+    /** The instant at which the session last opened the table or committed to it, or -1. */
+    private long opened = -1;
+
     public SessionReads(Cookies cookies, Handle table) {
         prefix = PREFIX + table.uuid().substring(0, 8) + ".";
         received = cookies.names().filter(name -> name.startsWith(PREFIX)).toList();
@@ -48,10 +53,21 @@ public final class SessionReads {
     private void take(Matcher cookie) {
         if (cookie.group(4) != null) {
             since = Math.min(since, Long.parseLong(cookie.group(4)));
+        } else if (cookie.group(5) != null) {
+            opened = Math.max(opened, Long.parseLong(cookie.group(5)));
         } else {
             Read read = new Read(Long.parseLong(cookie.group(2)), cookie.group(3) != null);
             reads.merge(Integer.valueOf(cookie.group(1)), read, Read::and);
         }
+    }
+
+    public void noteOpening(long instant) {
+        opened = instant;
+    }
+
+    /** What the latest statement may have read, if the report of its scan was lost. */
+    Optional<Long> opened() {
+        return Optional.of(opened).filter(instant -> instant >= 0);
     }
 
     /** Returns the mark for a load of that instant. */
@@ -107,6 +123,7 @@ public final class SessionReads {
     /** What has changed. New facts come first, since another thread of the client may send a request in between. */
     public List<String> asCookies(String tablePath) {
         List<String> names = new ArrayList<>(List.of(prefix + "since." + since));
+        opened().ifPresent(instant -> names.add(prefix + "opened." + instant));
         reads.forEach(
                 (number, read) -> names.add(prefix + number + "." + read.instant + (read.outdated ? ".old" : "")));
         return Stream.concat(

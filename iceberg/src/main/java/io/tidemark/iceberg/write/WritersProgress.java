@@ -24,7 +24,7 @@ public final class WritersProgress {
         for (Snapshot snapshot :
                 state.snapshots().headMap(firstRecorded).descendingMap().values()) {
             if (!snapshot.summary().isEmpty() && writers.last().size() + last.size() < Writers.MOST_OF_A_KIND) {
-                new AppendSummary(snapshot.summary(), false, false)
+                new AppendSummary(snapshot.summary(), false, false, false)
                         .job()
                         .ifPresent(job -> last.putIfAbsent(job, snapshot));
             }

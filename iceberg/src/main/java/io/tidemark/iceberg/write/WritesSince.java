@@ -4,6 +4,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.liveness.DeletesSince;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.state.DataFile;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -26,6 +29,11 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     private static final int PARALLEL_READS = 16;
     private static final long MOST_HELD_KEYS = 8 << 20;
     private static final int MOST_FILES_WITH_NO_READ = 256;
+
+    /** Gives the hashes of some keys in batches, from any threads. */
+    private interface Hashes {
+        void read(Consumer<long[]> batches);
+    }
 
     /** Since the earliest instant that can still be read. */
     static WritesSince anyRead(TableState table) {
@@ -48,45 +56,56 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
         }
     }
 
-    /** An append replaces the rows of its keys, and its statement may have chosen those keys because it found no such rows. */
+    /** An append replaces the rows of its keys, and its statement may have chosen them by which rows it found. */
     void requireNoKeyOf(List<ParquetSource> own, Storage context) {
         if (table.snapshots().isEmpty()) {
             return;
         }
         Snapshot oldest = table.snapshots().firstEntry().getValue();
         List<ParquetSource> others = added(table.instant()).toList();
-        boolean holdsOwn = rowsOf(own) <= rowsOf(others);
-        List<ParquetSource> held = holdsOwn ? own : others;
-        long rows = rowsOf(held);
         if ((oldest.parentId() != 0 && oldest.lastWrite() > readAt)
-                || rows > MOST_HELD_KEYS
                 || (!readWasSeen && others.size() > MOST_FILES_WITH_NO_READ)) {
             throw conflict("may have written one of its keys");
         }
-        if (rows > 0
-                && HeapGate.during(
-                        context.scheduler(),
-                        rows * Long.BYTES,
-                        "the keys of an append",
-                        () -> shareAKey(held, holdsOwn ? others : own, context))) {
+        Hashes ownKeys = batches -> readHashes(own, context, batches);
+        Hashes written = batches -> readHashes(others, context, batches);
+        if (shareAKey(ownKeys, rowsOf(own), written, rowsOf(others), context)) {
             throw conflict("has written one of its keys");
+        }
+        Hashes deleted = new DeletesSince(Readers.of(context), table, readAt)::readHashes;
+        AtomicLong deletes = new AtomicLong();
+        deleted.read(batch -> {
+            if (deletes.addAndGet(batch.length) > MOST_HELD_KEYS) {
+                throw conflict("may have deleted one of its keys");
+            }
+        });
+        if (shareAKey(ownKeys, rowsOf(own), deleted, deletes.get(), context)) {
+            throw conflict("has deleted one of its keys");
         }
     }
 
     /** By hashes, since a chance match only makes the client run its statement again. */
-    private boolean shareAKey(List<ParquetSource> few, List<ParquetSource> many, Storage context) {
-        long[] held = new long[(int) rowsOf(few)];
-        AtomicInteger filled = new AtomicInteger();
-        readHashes(
-                few, context, batch -> System.arraycopy(batch, 0, held, filled.getAndAdd(batch.length), batch.length));
-        Arrays.sort(held);
-        AtomicBoolean shared = new AtomicBoolean();
-        readHashes(many, context, batch -> {
-            if (Arrays.stream(batch).anyMatch(hash -> Arrays.binarySearch(held, hash) >= 0)) {
-                shared.set(true);
-            }
-        });
-        return shared.get();
+    private boolean shareAKey(Hashes few, long fewCount, Hashes many, long manyCount, Storage context) {
+        if (fewCount > manyCount) {
+            return shareAKey(many, manyCount, few, fewCount, context);
+        }
+        if (fewCount > MOST_HELD_KEYS) {
+            throw conflict("may have written one of its keys");
+        }
+        return fewCount > 0
+                && HeapGate.during(context.scheduler(), fewCount * Long.BYTES, "the keys of an append", () -> {
+                    long[] held = new long[(int) fewCount];
+                    AtomicInteger filled = new AtomicInteger();
+                    few.read(batch -> System.arraycopy(batch, 0, held, filled.getAndAdd(batch.length), batch.length));
+                    Arrays.sort(held);
+                    AtomicBoolean shared = new AtomicBoolean();
+                    many.read(batch -> {
+                        if (Arrays.stream(batch).anyMatch(hash -> Arrays.binarySearch(held, hash) >= 0)) {
+                            shared.set(true);
+                        }
+                    });
+                    return shared.get();
+                });
     }
 
     private void readHashes(List<ParquetSource> files, Storage context, Consumer<long[]> batches) {

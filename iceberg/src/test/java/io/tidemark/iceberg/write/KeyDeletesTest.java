@@ -43,12 +43,8 @@ class KeyDeletesTest {
         int count = 30_000;
         IntFunction<Object[]> key = i -> new Object[] {i + "-".repeat(10_000)};
         KeyEncoder encoder = new KeyEncoder(SCHEMA.keyColumns());
-        ClientFiles files = new ClientFiles(
-                List.of(),
-                List.of(deleteFile(count, key)),
-                List.of(),
-                List.of(),
-                new StoreFileIO(store, UnaryOperator.identity()));
+        StoreFileIO io = new StoreFileIO(store, UnaryOperator.identity());
+        ClientFiles files = new ClientFiles(List.of(), List.of(deleteFile(count, key)), List.of(), List.of(), io, io);
         try (SystemScheduler scheduler = new SystemScheduler()) {
             NodeContext context = new NodeContext(
                     scheduler,
