@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,11 +98,75 @@ class SetbackTest {
     }
 
     @Test
-    void aRestoreRaisesNoLevelBesideAServerThatHoldsItDown() throws IOException {
+    void aTimeThatWasLostExpires() throws IOException {
+        String passed;
+        try (Site site = start()) {
+            passed = "scan t --at " + Instant.now();
+            site.shell.ok(passed);
+        }
+        sync(store, folder.resolve("later-backup"), "");
+        String gone;
+        try (Site site = start()) {
+            site.write("t", 3);
+            gone = "scan t --at " + Instant.now();
+            site.shell.ok(gone);
+        }
+        sync(folder.resolve("later-backup"), store, "");
+
+        try (Site site = start()) {
+            site.shell.fails(5, gone, "was restored");
+            site.shell.fails(5, gone, "was restored");
+            assertThat(site.ids(passed)).containsExactlyInAnyOrder(1L, 2L);
+            assertThat(site.ids("scan t --at " + Instant.now())).containsExactlyInAnyOrder(1L, 2L);
+            JsonNode metadata = site.client.get("/iceberg/v1/namespaces/default/tables/t").get("metadata");
+            List<JsonNode> log = metadata.get("snapshot-log").findValues("snapshot-id");
+            assertThat(log.getLast()).isEqualTo(metadata.get("current-snapshot-id"));
+            assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
+        }
+    }
+
+    /** Hard links stand for it, since both keep each file's inode and birth. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotOfTheDiskIsNoticedByAServersMemoryOrByItsPlace(boolean elsewhere) throws IOException {
+        Path snapshot = folder.resolve("snapshot");
+        for (Path object : Site.objects(store, "")) {
+            Path link = snapshot.resolve(store.relativize(object));
+            Files.createDirectories(link.getParent());
+            Files.createLink(link, object);
+        }
+        try (Site site = start()) {
+            site.write("t", 3);
+            lost = latest(site);
+        }
+        if (elsewhere) {
+            deleteObjects(folder.resolve("node"));
+            store = snapshot;
+        } else {
+            Files.move(store, folder.resolve("discarded"));
+            Files.move(snapshot, store);
+        }
+
+        try (Site site = start()) {
+            site.write("t", 4);
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+        }
+    }
+
+    @Test
+    void aRestoredStoreIsNotServedAtALevelThatCannotSkip() throws IOException {
         upgradeAndGoBack();
         new Shell(folder, Map.of()).ok("restored " + store);
-        try (Site held = new Site(folder, store, "--feature-level=3");
-                Node _ = bareNode("127.0.0.1:0")) {
+
+        assertThatThrownBy(() -> new Site(folder, store, "--feature-level=3").close()).hasMessageContaining("--feature-level");
+    }
+
+    @Test
+    void aRestoreRaisesNoLevelBesideAServerThatHoldsItDown() throws IOException {
+        upgradeAndGoBack();
+
+        try (Site held = new Site(folder, store, "--feature-level=3", "--dir=" + folder.resolve("new-disk"));
+                Node _ = bareNodeAfterARestore()) {
             held.write("t", 3);
 
             assertThat(latest(held)).isLessThan(100);
@@ -182,6 +248,11 @@ class SetbackTest {
                 table.scan().close();
             }
         }
+    }
+
+    private Node bareNodeAfterARestore() {
+        new Shell(folder, Map.of()).ok("restored " + store);
+        return bareNode("127.0.0.1:0");
     }
 
     private Node bareNode(String address) {

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import java.nio.file.Path;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
@@ -236,8 +237,9 @@ public final class Node implements AutoCloseable {
             Roster roster = options.levels.roster(scheduler, nodeHeader);
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
-            Supplier<Era> joining = () -> new Eras(cluster, scheduler)
-                    .join(() -> options.dir != null && FolderSlotNotes.knowATableOf(cluster, options.dir));
+            Supplier<Era> joining = () -> options.dir instanceof Path dir
+                    ? new Eras(cluster, scheduler).join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
+                    : new Eras(cluster, scheduler).join();
             Era era = storeWait.retrying(joining, joining);
             if (era.firstInstant() > 0) {
                 storeWait.until(heartbeats::allowSkips);

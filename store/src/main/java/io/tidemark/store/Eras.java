@@ -1,5 +1,17 @@
 package io.tidemark.store;
 
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.UUID;
+import java.util.TreeMap;
+import java.util.HexFormat;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
@@ -16,21 +28,29 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * layout/eras/N             = envelope("TMER", 1, json({"era": {"id", "firstInstant"}, "canary": name, "arrival": text}))
- * layout/canaries/N-RANDOM  = envelope("TMCA", 1, nothing)
+ * layout/canaries/N-RANDOM-SIGN... = envelope("TMCA", 1, nothing)
+ * DIR/known-canary          = utf8(hex(the store's claim) "\n" canary "\n" firstInstant)     on a server's own disk
  * </pre>
  *
  * Each start of a server replaces both. So even a restore that copies only what differs must put the backup's canary back.
+ * A replica or a snapshot keeps the canary's arrival. It shows by the signs of its place, or to a server that knows a later canary.
  */
 public final class Eras {
     private static final Logger LOG = LoggerFactory.getLogger(Eras.class);
     private static final String RECORDS = LayoutDescriptor.FOLDER + "eras/";
+    private static final String NOTE = "known-canary";
     private static final String CANARIES = LayoutDescriptor.FOLDER + "canaries/";
+
+    private static final Pattern NOTED = Pattern.compile("(" + CANARIES + "([0-9]{10})-.*)\n([0-9]{1,18})");
 
     /** The year 2200. Instants must have at most 16 digits, and be exact as doubles. */
     private static final long LATEST_MILLIS = 7_258_118_400_000L;
 
     /** Decades of a busy table's instants. */
     private static final long WIDE_GAP = 1L << 36;
+
+    /** Of a setback, from outside the store. */
+    private enum Evidence { NONE, REMEMBERED, DECLARED }
 
     record Entry(Era era, String canary, String arrival) {}
 
@@ -48,27 +68,58 @@ public final class Eras {
 
     /** For a server that starts. It begins an era if the store was restored or copied since the last one started. */
     public Era join() {
-        return join(() -> false);
+        return settle(Evidence.NONE, () -> false);
     }
 
     /**
      * As {@link #join()}. A backup of release 0.4.0 has no era, so only a server that remembers one can tell its restore from
      * an upgrade.
+     *
+     * @param dir the server's own folder, which may be empty or broken
      */
-    public Era join(BooleanSupplier remembersAnEra) {
-        return settle(false, remembersAnEra);
+    public Era join(Path dir, BooleanSupplier remembersAnEra) {
+        ObjectStore disk = new FolderStore(dir);
+        String cluster = HexFormat.of().formatHex(store.get(LayoutDescriptor.CLAIM)) + "\n";
+        boolean wentBack = noteOn(disk)
+                .filter(note -> note.startsWith(cluster + CANARIES))
+                .filter(note -> hasGoneBackFrom(note.substring(cluster.length())))
+                .isPresent();
+        Era era = settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
+        try {
+            latest().entry().ifPresent(newest -> disk.put(NOTE, (cluster + newest.canary() + "\n" + era.firstInstant()).getBytes(StandardCharsets.UTF_8)));
+        } catch (TidemarkException e) {
+            LOG.warn("This server cannot note how far the store has come. {}", e.getMessage());
+        }
+        return era;
     }
 
-    /** For a store that went back in a way that it does not show, such as by a snapshot of its disk. */
+    private static Optional<String> noteOn(ObjectStore disk) {
+        try {
+            return Optional.of(new String(disk.get(NOTE), StandardCharsets.UTF_8));
+        } catch (TidemarkException none) {
+            return Optional.empty();
+        }
+    }
+
+    /** False once an era has begun since, as when another server has noticed first. */
+    private boolean hasGoneBackFrom(String note) {
+        Matcher known = NOTED.matcher(note);
+        Latest now = latest();
+        return known.matches()
+                && records.numberOf(now.listed()) <= Long.parseLong(known.group(2))
+                && now.entry().filter(entry -> entry.canary().equals(known.group(1)) || entry.era().firstInstant() > Long.parseLong(known.group(3))).isEmpty();
+    }
+
+    /** For a store that went back in a way that it does not show, and that no server remembers. */
     public Era begin() {
-        return settle(true, () -> true);
+        return settle(Evidence.DECLARED, () -> true);
     }
 
-    private Era settle(boolean declared, BooleanSupplier remembersAnEra) {
+    private Era settle(Evidence evidence, BooleanSupplier remembersAnEra) {
         Latest latest = latest();
         List<ObjectInfo> listed = latest.listed();
         Optional<Entry> last = latest.entry();
-        if (!declared && last.filter(this::isUntouched).isPresent()) {
+        if (evidence == Evidence.NONE && last.filter(this::isUntouched).isPresent()) {
             try {
                 return append(listed, last.get().era());
             } catch (TidemarkException e) {
@@ -83,7 +134,7 @@ public final class Eras {
         Era begun = new Era(scheduler.uniqueName(), firstInstant);
         Era settled = append(listed, begun);
         if (!settled.equals(begun)) {
-            return declared ? begin() : settled;
+            return evidence == Evidence.DECLARED ? begin() : settled;
         }
         if (firstInstant > 0) {
             LOG.info("The store was restored or copied. Its tables go on from instant {}", firstInstant);
@@ -92,7 +143,27 @@ public final class Eras {
     }
 
     private boolean isUntouched(Entry entry) {
-        return store.arrivalOf(entry.canary()).equals(Optional.of(entry.arrival()));
+        return store.arrivalOf(entry.canary()).equals(Optional.of(entry.arrival())) && isOfThisPlace(entry.canary());
+    }
+
+    /** The signs are in its name, since earlier releases can read no further field, and write none. */
+    private boolean isOfThisPlace(String canary) {
+        List<String> signs = Stream.of(canary.split("-", -1)).skip(2).toList();
+        return signs.isEmpty() || !Collections.disjoint(signs, signsOfThisPlace());
+    }
+
+    /** A folder may get another path, or after a reboot another device, but a snapshot that is mounted elsewhere has both. */
+    private List<String> signsOfThisPlace() {
+        String uri = store.uriOf(LayoutDescriptor.FOLDER);
+        List<String> signs = new ArrayList<>(List.of(uri));
+        if (Locations.isFileUri(uri)) {
+            try {
+                signs.add(new TreeMap<>(Files.readAttributes(Locations.pathOf(uri), "unix:dev,ino")).toString());
+            } catch (IOException e) {
+                throw FolderPresence.away(uri, e.toString());
+            }
+        }
+        return signs.stream().map(sign -> Long.toHexString(UUID.nameUUIDFromBytes(sign.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits())).toList();
     }
 
     /** The clock's microseconds, which outrun any table. So they also pass an era that the backup never knew. */
@@ -103,7 +174,7 @@ public final class Eras {
 
     /** Returns the era that is recorded afterwards, which is another's if that came first. */
     private Era append(List<ObjectInfo> listed, Era era) {
-        String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName();
+        String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName() + "-" + String.join("-", signsOfThisPlace());
         store.put(canary, new Envelope("TMCA", 1).seal(new byte[0]));
         store.arrivalOf(canary).ifPresent(arrival -> records.append(listed, new Entry(era, canary, arrival)));
         Latest latest = latest();

@@ -42,7 +42,7 @@ final class Homes {
     }
 
     void requireLayout(StoreConfig config) {
-        layout().filter(last -> !Stored.of(last).equals(Stored.of(config))).ifPresent(last -> {
+        layout().filter(last -> !last.hasSameStoresAs(config)).ifPresent(last -> {
             throw ErrorCode.INVALID.error("Cannot open " + main.address() + " with " + LayoutDescriptor.describe(config)
                     + ": it has moved on to " + LayoutDescriptor.describe(last)
                     + ". Start one node with those as its --log-store, --data-store and --upload-store.");

@@ -91,8 +91,17 @@ final class LayoutDescriptor {
             main.put(DESCRIPTOR, encode(wanted));
             return decode(wanted.main(), main);
         }
-        checkClaims(recorded, stores, false, address -> !recorded.mayBeAway(address));
-        return recorded;
+        StoreConfig layout = wanted.addresses().size() > 1 ? Stored.of(wanted).at(wanted.main()) : recorded;
+        checkClaims(layout, stores, false, address -> !layout.mayBeAway(address));
+        return layout;
+    }
+
+    /** Only a node may, since a writer can have its layout from a server that is yet to be restarted. */
+    static void recordEncryption(StoreConfig layout, ObjectStore main) {
+        StoreConfig recorded = decode(layout.main(), main);
+        if (layout.hasSameStoresAs(recorded) && !layout.addresses().equals(recorded.addresses())) {
+            main.put(DESCRIPTOR, encode(layout));
+        }
     }
 
     private static boolean hasDescriptor(ObjectStore main) {
@@ -100,7 +109,7 @@ final class LayoutDescriptor {
     }
 
     private static boolean differs(StoreConfig wanted, StoreConfig recorded) {
-        return wanted.addresses().size() > 1 && !wanted.existing().equals(recorded.existing());
+        return wanted.addresses().size() > 1 && !wanted.hasSameStoresAs(recorded);
     }
 
     /** A claim alone is a first start that was cut short. The second look is for a node that started just now. */

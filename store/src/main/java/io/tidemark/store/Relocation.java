@@ -46,10 +46,8 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
         Tenancies tenancies = new Tenancies(wanted, stores, address -> {}, scheduler);
         Set<URI> retired = Retirements.in(wanted, stores);
         retired.forEach(tenancies::retire);
-        wanted.addresses().stream()
-                .skip(1)
-                .filter(to -> !last.addresses().contains(to))
-                .forEach(tenancies::offer);
+        List<URI> before = last.addresses().stream().map(StorePlace::fullAddressOf).toList();
+        wanted.addresses().stream().skip(1).filter(to -> !before.contains(StorePlace.fullAddressOf(to))).forEach(tenancies::offer);
         tenancies.requireNoOtherOwner();
         for (int i = 1; i < last.addresses().size(); i++) {
             URI from = last.addresses().get(i);
@@ -59,6 +57,8 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
             }
         }
         tenancies.acquireEvery();
+        // A move proves a copy, even of a backup that is too old to show that.
+        new Eras(stores.apply(wanted.main()), scheduler).begin();
         homes.settle(wanted);
     }
 

@@ -80,6 +80,23 @@ public record StoreConfig(
                 : addresses.stream().map(StoreConfig::address).toList();
     }
 
+    /** The further stores, whatever their encryption, which may change at any time. */
+    boolean hasSameStoresAs(StoreConfig other) {
+        return data.size() == other.data.size() && uploads.size() == other.uploads.size() && furtherPlaces().equals(other.furtherPlaces());
+    }
+
+    private List<String> furtherPlaces() {
+        return addresses().stream().skip(1).map(URI::toString).map(StoreConfig::withoutEncryption).toList();
+    }
+
+    private static String withoutEncryption(String address) {
+        if (!Locations.isS3Uri(address)) {
+            return address;
+        }
+        S3Address s3 = S3Address.parse(address);
+        return new S3Address(s3.bucket(), s3.key(), s3.endpoint()).toString();
+    }
+
     boolean mayBeAway(URI address) {
         return data.contains(address) || uploads.contains(address);
     }

@@ -39,6 +39,10 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
 
     /** With the endpoint that this process uses, which another's environment may not name. */
     URI fullAddress() {
+        return fullAddressOf(address);
+    }
+
+    static URI fullAddressOf(URI address) {
         if (!Locations.isS3Uri(address.toString())) {
             return address;
         }

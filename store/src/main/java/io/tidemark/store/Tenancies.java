@@ -83,7 +83,8 @@ final class Tenancies {
                 }
             }
         });
-        if (!homes.isInUseHere()) {
+        LayoutDescriptor.recordEncryption(config, main.store());
+        if (!homes.isInUseHere() || homes.layout().filter(last -> last.addresses().equals(config.addresses())).isEmpty()) {
             homes.settle(config);
         }
         if (attempts.values().stream().allMatch(attempt -> attempt.isDone() && !attempt.isCompletedExceptionally())) {

@@ -108,4 +108,20 @@ class ErasTest {
 
         assertThat(new Eras(new FolderStore(moved), scheduler).join()).isEqualTo(first);
     }
+
+    @Test
+    void aReplicaThatKeepsEachObjectsTimeIsToldByItsName() {
+        eras.join();
+        ObjectStore replica = new ForwardingStore(store) {
+            @Override
+            public String uriOf(String location) {
+                return "s3://replica/" + location;
+            }
+        };
+
+        Era next = new Eras(replica, scheduler).join();
+
+        assertThat(next.firstInstant()).isPositive();
+        assertThat(new Eras(replica, scheduler).join()).isEqualTo(next);
+    }
 }

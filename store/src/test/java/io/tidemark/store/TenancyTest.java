@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import java.util.function.Function;
+import java.util.Objects;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -362,6 +364,27 @@ class TenancyTest {
                 .isTrue();
         assertThat(new StorePlace(elsewhere, copy, clock).seemsToBe(owner.asMain()))
                 .isFalse();
+    }
+
+    @Test
+    void aMoveOfTheFurtherStoresBeginsAnEra() throws IOException {
+        restoreBoth();
+
+        assertThat(new Eras(Stores.openMainAlone(at("copy")), clock).join().firstInstant()).isPositive();
+    }
+
+    @Test
+    void aFurtherStoresEncryptionCanChange() {
+        URI main = StoreConfig.address("s3://main/?endpoint=http://127.0.0.1:1");
+        Map<String, ObjectStore> buckets = Map.of("main", new MemoryStore(), "log", new MemoryStore());
+        Function<URI, ObjectStore> stores = address -> Objects.requireNonNull(buckets.get(address.getHost()));
+
+        for (String options : List.of("", "&sse=aws:kms&kms-key=old", "&sse=aws:kms&kms-key=new")) {
+            StoreConfig wanted = new StoreConfig(main, URI.create("s3://log/?endpoint=http://127.0.0.1:1" + options), List.of());
+            new Tenancies(Stores.establish(wanted, stores, clock), stores, address -> {}, clock).acquire(address -> true);
+
+            assertThat(Stores.establish(StoreConfig.of(main), stores, clock)).isEqualTo(wanted);
+        }
     }
 
     private Tenancies takeOver(String main) {

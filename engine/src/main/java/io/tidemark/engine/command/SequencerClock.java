@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.HeaderNote;
@@ -25,7 +26,7 @@ public final class SequencerClock {
         long asked = Long.parseLong(question.substring(PREFIX.length()));
         long now = term.scheduler().nowMillis();
         // Not the clock's own time, which may be far ahead and then be put right.
-        if (asked < now) {
+        if (asked < now && !PassedTime.includes(term.state(), asked)) {
             term.record(TableAltered.noting(HeaderNote.PASSED_MILLIS, asked));
         } else {
             term.confirmedState();

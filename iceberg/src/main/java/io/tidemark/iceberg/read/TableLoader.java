@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import io.tidemark.timeline.state.LostTime;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
@@ -146,7 +147,8 @@ public final class TableLoader {
                             _ -> listsOf.apply(snapshot).placeholder(snapshot.equals(snapshots.getLast()))));
         }
         long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
-        JsonNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
+        ObjectNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
+        LostTime.in(table.state()).forEach(lost -> MetadataJson.hide(metadata, lost.fromMillis(), lost.toMillis()));
         // Clients notice a change by this location, and only those that read manifests ever open it.
         Function<JsonNode, String> place = json -> withManifests == 0
                 ? folder.path(MetadataFolder.metadataName(Json.bytes(json)))
@@ -212,7 +214,7 @@ public final class TableLoader {
     }
 
     /** Also serves a table that does not exist yet. */
-    public JsonNode metadata(TableHeader header, long updatedMillis, List<MetadataJson.Listed> snapshots) {
+    public ObjectNode metadata(TableHeader header, long updatedMillis, List<MetadataJson.Listed> snapshots) {
         return MetadataJson.of(
                 ServedProperties.uuidOf(header.id()),
                 IcebergPaths.of(context.store(), new TablePaths(header.id()).ofClients(header.level())),

@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import io.tidemark.timeline.state.LostTime;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -38,6 +39,7 @@ final class TimeTravel {
             if (!PassedTime.includes(table, millis)) {
                 table = awaitSequencerPast(table, moment, millis);
             }
+            requireNotLost(table, millis);
             found = table.instantAt(millis);
         }
         if (found.isEmpty()) {
@@ -84,6 +86,15 @@ final class TimeTravel {
             Duration pause = Duration.ofMillis(millis - now + 1);
             scheduler.sleep(pause);
             patience = patience.minus(pause);
+        }
+    }
+
+    private static void requireNotLost(TableState table, long millis) {
+        for (LostTime lost : LostTime.in(table)) {
+            if (lost.includes(millis)) {
+                throw ErrorCode.EXPIRED.error("Table '" + table.name() + "' was restored, and cannot tell which rows it had from "
+                        + Instant.ofEpochMilli(lost.fromMillis()) + " until " + Instant.ofEpochMilli(lost.toMillis()));
+            }
         }
     }
 

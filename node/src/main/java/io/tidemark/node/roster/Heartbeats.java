@@ -1,5 +1,6 @@
 package io.tidemark.node.roster;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -62,13 +63,16 @@ public final class Heartbeats implements AutoCloseable {
      * does not wait for its delay. A server that is serving already has either done this or is older, and then the level waits.
      */
     public void allowSkips() {
-        int level = Math.min(roster.ownLevel(), Fenced.SKIP_LEVEL);
-        if (storeLevel.read() < level) {
+        if (storeLevel.read() < Fenced.SKIP_LEVEL) {
             List<String> others = directory.urls();
             if (!scheduler
                     .map(others, Math.max(1, others.size()), url -> transport.healthy(url, INTERVAL))
                     .contains(true)) {
-                storeLevel.raise(level);
+                if (roster.ownLevel() < Fenced.SKIP_LEVEL) {
+                    throw ErrorCode.INVALID.error("The store was restored or copied, and at feature level " + roster.ownLevel()
+                            + " its tables would give the instants of lost commits to new ones. Leave --feature-level out, or give " + Fenced.SKIP_LEVEL + ".");
+                }
+                storeLevel.raise(Fenced.SKIP_LEVEL);
             }
         }
         roster.startAt(storeLevel.read());

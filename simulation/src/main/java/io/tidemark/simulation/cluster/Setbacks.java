@@ -39,6 +39,7 @@ final class Setbacks {
     private final TableHeader header;
     private final ObjectStore objects = new MemoryStore();
     private final Map<String, SlotNotes.Note> notesOnDisk = new HashMap<>();
+    private String mainName = "main:";
     private boolean separateLog;
     private boolean mainTakesPuts = true;
     private Duration witnessDelay = Duration.ZERO;
@@ -63,7 +64,7 @@ final class Setbacks {
 
         @Override
         public String uriOf(String location) {
-            return (separateLog && location.startsWith("log/") ? "logs:" : "main:") + location;
+            return (separateLog && location.startsWith("log/") ? "logs:" : mainName) + location;
         }
     };
 
@@ -77,7 +78,7 @@ final class Setbacks {
         separateLog = dice.nextBoolean();
         new TableLog(store, header.id()).create(header, scheduler.nowMillis());
         dice.oneOf(List.<Runnable>of(
-                        this::restore,
+                        this::restore, this::moveToAReplica,
                         this::loseSlotAtOnce,
                         this::loseUnwitnessedSlot,
                         this::outliveATrim,
@@ -106,6 +107,13 @@ final class Setbacks {
                     () -> "A lost instant of " + lost + " can be read after a restore");
             lost.addAll(later);
         }
+    }
+
+    /** It keeps every object's arrival, and may lack the last commits. */
+    private void moveToAReplica() {
+        long last = run().getLast();
+        mainName = "replica:";
+        Violation.unless(run().getFirst() > last + 1, () -> "A replica went on with the next instant");
     }
 
     private void loseSlotAtOnce() {

@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.core.DamagedObjectException;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -221,6 +223,21 @@ class DeletionTest {
                     .filteredOn(event -> event.kind() == Event.Kind.DELETE)
                     .extracting(Event::caller)
                     .containsExactly("pruner");
+        });
+    }
+
+    @Test
+    void aFailureOutlastsTheMemoryOfRequests() {
+        Story.tell(1, KEYLESS, new Retention(60, 60, 3600), Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000")), story -> {
+            String file = story.fileOf(story.write(row(1, "old"), row(2, "new")));
+            story.cluster.faults().refuse(call -> call.subject().equals(file), _ -> new DamagedObjectException(file, Violation.PLANNED), Duration.ofSeconds(30));
+            assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old"))).isInstanceOf(DamagedObjectException.class);
+            story.cluster.faults().heal();
+            story.client.process().sleep(Duration.ofSeconds(5));
+            long later = story.write(row(3, "old"));
+            story.await("forgetting", () -> story.state().ledger().voidBefore() >= later);
+
+            assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old"))).hasMessageContaining("new request_id");
         });
     }
 

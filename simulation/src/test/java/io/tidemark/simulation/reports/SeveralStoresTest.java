@@ -1,5 +1,6 @@
 package io.tidemark.simulation.reports;
 
+import io.tidemark.engine.lookup.TableReader;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -394,6 +395,47 @@ class SeveralStoresTest {
             stores.addresses().forEach(store -> lose(store, story, stores));
 
             story.await("a commit", () -> Client.succeeds(() -> story.write(row(0, "first"))));
+        });
+    }
+
+    @Test
+    void lostKeysAreNamedTogetherAndGivingUpSomeExpiresNothing() {
+        tell(Story.TAGGED, 0, 1, (story, stores) -> {
+            story.commit(story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(-1, "imported"))));
+            IntStream.range(0, 25).forEach(story::delete);
+            List<String> lost = NamedObjects.twinned(story.state()).toList();
+            lose(stores.addresses().getFirst(), story, stores);
+            restartAll(story);
+
+            assertThatThrownBy(() -> story.client.execute(new Repair(List.of(), false, false)))
+                    .hasMessageContainingAll(lost.toArray(String[]::new));
+            assertThatThrownBy(() -> story.client.execute(new Repair(lost.subList(1, 25), false, false)))
+                    .hasMessageContainingAll(lost.getFirst(), "together");
+            assertThat(story.state().horizon()).isOne();
+        });
+    }
+
+    @Test
+    void aReadThatMissesItWakesARestingTable() {
+        tell(SETTINGS.with(Map.of("open_tables", "1", "idle_millis", "1000")), Story.TAGGED, 1, 0, (story, stores) -> {
+            IntStream.range(0, FILES).forEach(id -> story.write(row(id, "first")));
+            story.await("a rest", () -> story.state().leader().asleep());
+            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+
+            story.await("a sequencer", () -> {
+                story.client.ask("read", (server, _) -> {
+                    TableReader reader = server.reader(Cluster.TABLE);
+                    String shard = story.state().paths().work() + story.client.process().uniqueName();
+                    try {
+                        reader.context().store().stat(shard);
+                    } catch (TidemarkException away) {
+                        reader.source().noteFailedRead(away);
+                    }
+                    return true;
+                });
+                return !story.state().leader().asleep();
+            });
+            stores.bringAllBack();
         });
     }
 

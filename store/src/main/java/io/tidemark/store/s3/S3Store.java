@@ -168,9 +168,9 @@ public final class S3Store implements ObjectStore {
                 .map(present -> S3Errors.call(
                         "read",
                         object,
-                        () -> String.valueOf(client.headObject(
-                                        head -> head.bucket(object.bucket()).key(object.key()))
-                                .lastModified())));
+                        () -> client.headObject(head -> head.bucket(object.bucket()).key(object.key()))))
+                // Replication keeps the time.
+                .map(head -> head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
     }
 
     @Override

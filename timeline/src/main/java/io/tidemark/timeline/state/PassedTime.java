@@ -22,7 +22,7 @@ public final class PassedTime {
         return clockMillis <= passed && lastEventMillis(state) <= passed ? passed + 1 : clockMillis;
     }
 
-    private static long recorded(TableState state) {
+    static long recorded(TableState state) {
         return HeaderNote.PASSED_MILLIS.in(state.header()).orElse(Long.MIN_VALUE);
     }
 

@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.store.health.Standing;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.lookup.Recovery;
@@ -10,16 +12,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class FailedReads {
     private final Host host;
     private final TableSource table;
+    private final WakeRequest wakeRequest;
     private final ReadFaults faults;
     private final AtomicBoolean inquiring = new AtomicBoolean();
 
-    FailedReads(Host host, TableSource table) {
+    FailedReads(Host host, TableSource table, WakeRequest wakeRequest) {
+        this.wakeRequest = wakeRequest;
         this.host = host;
         this.table = table;
         this.faults = new ReadFaults(host.node());
     }
 
     void note(TidemarkException failure) {
+        // Only a sequencer rebuilds the runs of a store that is away.
+        if (StoreFault.unreadIn(failure).filter(location -> host.node().store().health().standingOf(location) == Standing.AWAY).isPresent()
+                && table.known().leader().asleep()) {
+            wakeRequest.callHome();
+        }
         if (ReadFaults.isOne(failure) && inquiring.compareAndSet(false, true)) {
             host.node().scheduler().start(() -> {
                 host.lifetime()

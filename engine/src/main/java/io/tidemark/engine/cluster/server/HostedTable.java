@@ -88,7 +88,7 @@ final class HostedTable implements TableSource {
         this.watch = new TableWatch(host, tables, end, takeovers, wakeRequest);
         this.closing = new Closing(host, this);
         this.source = new SourceView(host, this);
-        this.failedReads = new FailedReads(host, this);
+        this.failedReads = new FailedReads(host, this, wakeRequest);
         this.readWorkers = new BoardReadWorkers(scheduler, host.board(), id);
         this.reader = new TableReader(host.node(), this);
     }
