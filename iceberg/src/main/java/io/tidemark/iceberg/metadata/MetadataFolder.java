@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.metadata;
 
+import io.tidemark.store.health.Standing;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
@@ -118,7 +119,7 @@ public final class MetadataFolder {
         StringBuilder content = new StringBuilder();
         // A path can pass to another file, whose dead rows are as many but in other places.
         sorted.forEach((path, dead) -> content.append(path).append(Arrays.toString(dead.toArray())));
-        String name = "deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet";
+        String name = inAStoreInUse("deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet");
         return FileMetadata.deleteFileBuilder(view.spec(first.specId()))
                 .ofPositionDeletes()
                 .withPath(path(name))
@@ -141,7 +142,7 @@ public final class MetadataFolder {
                                 entry.sequenceNumber(),
                                 entry.file().fileSizeInBytes(),
                                 entry.file().recordCount())));
-        String name = MANIFEST + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro";
+        String name = inAStoreInUse(MANIFEST + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".avro");
         Supplier<byte[]> sealed = () -> AvroSeal.sealed(manifest.encode());
         return manifest.storedAt(path(name), mending ? mend(name, sealed) : ensure(name, sealed));
     }
@@ -165,7 +166,7 @@ public final class MetadataFolder {
 
     /** A Parquet file of no rows. The name must stand for these columns, or some of them. */
     public org.apache.iceberg.DataFile emptyFile(String name, List<Column> columns) {
-        String file = name + ".parquet";
+        String file = inAStoreInUse(name + ".parquet");
         long size = ensure(file, () -> {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             new ParquetWriter(columns, bytes).finish(folder + file);
@@ -180,7 +181,7 @@ public final class MetadataFolder {
 
     /** Returns the document's path. */
     public String metadata(byte[] json) {
-        String name = metadataName(json);
+        String name = inAStoreInUse(metadataName(json));
         ensure(name, () -> json);
         return path(name);
     }
@@ -193,9 +194,23 @@ public final class MetadataFolder {
         return IcebergPaths.of(store, folder + name);
     }
 
-    /** These files hold absolute paths, so a store that was restored at another address must not find its old ones. */
+    /** Changes when the absolute paths that these files hold may be of no use: after a move, and while a store is away or retired. */
+    public String placement() {
+        List<Standing> stores = store.health().standings();
+        return path("") + (stores.stream().allMatch(Standing.IN_USE::equals) ? "" : stores);
+    }
+
     private String forThisAddress(String name) {
-        return digest(path("").getBytes(StandardCharsets.UTF_8)).substring(0, 8) + "-" + name;
+        return inAStoreInUse(digest(placement().getBytes(StandardCharsets.UTF_8)).substring(0, 8) + "-" + name);
+    }
+
+    /** A name decides its store. Its first word and its ending say what it is, so they stay. */
+    private String inAStoreInUse(String name) {
+        String chosen = name;
+        for (int salt = 1; store.health().standingOf(folder + chosen) != Standing.IN_USE; salt++) {
+            chosen = new StringBuilder(name).insert(name.indexOf('-') + 1, salt + "_").toString();
+        }
+        return chosen;
     }
 
     private long ensure(String name, Supplier<byte[]> content) {

@@ -277,7 +277,7 @@ final class SnapshotFiles {
         Map<Long, RoaringBitmap> dead = deadPositions(block);
         BlockKey key = new BlockKey(
                 table.state().paths(),
-                table.state().paths().iceberg(snapshot.timeMillis()),
+                folder.placement(),
                 block.stream().map(DataFile::id).toList(),
                 MetadataFolder.digest(
                         block.stream().map(file -> deadOf(file, dead)).toList()),
