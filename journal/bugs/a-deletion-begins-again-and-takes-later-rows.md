@@ -10,15 +10,16 @@ An outside test that checked a record of clients' requests found it twice.
 **Fix.** The failure is recorded under the request's id, and then the pin ends, both before anyone hears of it. A copy is `refused` unless its client had seen the failure before its first attempt. A deletion that meets `unavailable` keeps its pin for two minutes after its last progress, and is then `refused`, which nothing repeats.
 An invalid request is recorded under a digest of its fields, so a corrected one may keep its id. A `Tidemark-Seen` from before a new column or index gets `unavailable`.
 
+A test of this fix then showed that the ledger forgets a rejection after `request_seconds`, and the repeat got through. From level 5 a failure is one record, `DeletionFailed`, which also leaves a receipt that is kept for good, and a `Tidemark-Seen` from before that time is `expired`.
+
 | Option | Why it lost |
 | --- | --- |
 | Never give up | The pin holds cleanup, which a full store needs. |
 | Begin again with the old start | Compaction may have mixed older and newer rows by then. |
 | Make a deletion an `Alteration` | It would block drops and aborts for hours. |
-| A new record for the failure | `CommitRejected` does the job, and at level 4. |
 
 At level 4 a failed id cannot be tried again, and an invalid request is not recorded, so there only the header stops its late copy.
 
-**Cost.** A failure takes one more record, and an invalid request takes one. A stuck deletion holds compaction and cleanup for two minutes in one stretch.
+**Cost.** An invalid request takes one record. A stuck deletion holds compaction and cleanup for two minutes in one stretch.
 
 **Tests.** `DeletionTest.anOutageNeverMovesItsStart`, and the two tests of late copies in `DeletesTest`. The simulation now demands that no deletion begins twice, and the mutation `deletion-failed` removes the record. Its model had taken the start from the last pin, which is why it never noticed.

@@ -1,10 +1,9 @@
 package io.tidemark.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.SystemScheduler;
@@ -18,6 +17,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,7 +118,8 @@ class SetbackTest {
             site.shell.fails(5, gone, "was restored");
             assertThat(site.ids(passed)).containsExactlyInAnyOrder(1L, 2L);
             assertThat(site.ids("scan t --at " + Instant.now())).containsExactlyInAnyOrder(1L, 2L);
-            JsonNode metadata = site.client.get("/iceberg/v1/namespaces/default/tables/t").get("metadata");
+            JsonNode metadata =
+                    site.client.get("/iceberg/v1/namespaces/default/tables/t").get("metadata");
             List<JsonNode> log = metadata.get("snapshot-log").findValues("snapshot-id");
             assertThat(log.getLast()).isEqualTo(metadata.get("current-snapshot-id"));
             assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
@@ -158,7 +159,8 @@ class SetbackTest {
         upgradeAndGoBack();
         new Shell(folder, Map.of()).ok("restored " + store);
 
-        assertThatThrownBy(() -> new Site(folder, store, "--feature-level=3").close()).hasMessageContaining("--feature-level");
+        assertThatThrownBy(() -> new Site(folder, store, "--feature-level=3").close())
+                .hasMessageContaining("--feature-level");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.tidemark.node;
 
-import java.nio.file.Path;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
@@ -58,6 +57,7 @@ import io.tidemark.timeline.log.FolderSlotNotes;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.SlotNotes;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,25 +1,25 @@
 package io.tidemark.store;
 
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.UUID;
-import java.util.TreeMap;
-import java.util.HexFormat;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import java.io.IOException;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +50,11 @@ public final class Eras {
     private static final long WIDE_GAP = 1L << 36;
 
     /** Of a setback, from outside the store. */
-    private enum Evidence { NONE, REMEMBERED, DECLARED }
+    private enum Evidence {
+        NONE,
+        REMEMBERED,
+        DECLARED
+    }
 
     record Entry(Era era, String canary, String arrival) {}
 
@@ -84,9 +88,13 @@ public final class Eras {
                 .filter(note -> note.startsWith(cluster + CANARIES))
                 .filter(note -> hasGoneBackFrom(note.substring(cluster.length())))
                 .isPresent();
-        Era era = settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
+        Era era =
+                settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
         try {
-            latest().entry().ifPresent(newest -> disk.put(NOTE, (cluster + newest.canary() + "\n" + era.firstInstant()).getBytes(StandardCharsets.UTF_8)));
+            latest().entry()
+                    .ifPresent(newest -> disk.put(
+                            NOTE,
+                            (cluster + newest.canary() + "\n" + era.firstInstant()).getBytes(StandardCharsets.UTF_8)));
         } catch (TidemarkException e) {
             LOG.warn("This server cannot note how far the store has come. {}", e.getMessage());
         }
@@ -107,7 +115,10 @@ public final class Eras {
         Latest now = latest();
         return known.matches()
                 && records.numberOf(now.listed()) <= Long.parseLong(known.group(2))
-                && now.entry().filter(entry -> entry.canary().equals(known.group(1)) || entry.era().firstInstant() > Long.parseLong(known.group(3))).isEmpty();
+                && now.entry()
+                        .filter(entry -> entry.canary().equals(known.group(1))
+                                || entry.era().firstInstant() > Long.parseLong(known.group(3)))
+                        .isEmpty();
     }
 
     /** For a store that went back in a way that it does not show, and that no server remembers. */
@@ -163,7 +174,10 @@ public final class Eras {
                 throw FolderPresence.away(uri, e.toString());
             }
         }
-        return signs.stream().map(sign -> Long.toHexString(UUID.nameUUIDFromBytes(sign.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits())).toList();
+        return signs.stream()
+                .map(sign -> Long.toHexString(UUID.nameUUIDFromBytes(sign.getBytes(StandardCharsets.UTF_8))
+                        .getLeastSignificantBits()))
+                .toList();
     }
 
     /** The clock's microseconds, which outrun any table. So they also pass an era that the backup never knew. */
@@ -174,7 +188,8 @@ public final class Eras {
 
     /** Returns the era that is recorded afterwards, which is another's if that came first. */
     private Era append(List<ObjectInfo> listed, Era era) {
-        String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName() + "-" + String.join("-", signsOfThisPlace());
+        String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName()
+                + "-" + String.join("-", signsOfThisPlace());
         store.put(canary, new Envelope("TMCA", 1).seal(new byte[0]));
         store.arrivalOf(canary).ifPresent(arrival -> records.append(listed, new Entry(era, canary, arrival)));
         Latest latest = latest();

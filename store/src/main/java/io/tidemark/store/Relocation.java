@@ -46,8 +46,12 @@ record Relocation(StoreConfig wanted, Function<URI, ObjectStore> stores, Schedul
         Tenancies tenancies = new Tenancies(wanted, stores, address -> {}, scheduler);
         Set<URI> retired = Retirements.in(wanted, stores);
         retired.forEach(tenancies::retire);
-        List<URI> before = last.addresses().stream().map(StorePlace::fullAddressOf).toList();
-        wanted.addresses().stream().skip(1).filter(to -> !before.contains(StorePlace.fullAddressOf(to))).forEach(tenancies::offer);
+        List<URI> before =
+                last.addresses().stream().map(StorePlace::fullAddressOf).toList();
+        wanted.addresses().stream()
+                .skip(1)
+                .filter(to -> !before.contains(StorePlace.fullAddressOf(to)))
+                .forEach(tenancies::offer);
         tenancies.requireNoOtherOwner();
         for (int i = 1; i < last.addresses().size(); i++) {
             URI from = last.addresses().get(i);

@@ -82,11 +82,17 @@ public record StoreConfig(
 
     /** The further stores, whatever their encryption, which may change at any time. */
     boolean hasSameStoresAs(StoreConfig other) {
-        return data.size() == other.data.size() && uploads.size() == other.uploads.size() && furtherPlaces().equals(other.furtherPlaces());
+        return data.size() == other.data.size()
+                && uploads.size() == other.uploads.size()
+                && furtherPlaces().equals(other.furtherPlaces());
     }
 
     private List<String> furtherPlaces() {
-        return addresses().stream().skip(1).map(URI::toString).map(StoreConfig::withoutEncryption).toList();
+        return addresses().stream()
+                .skip(1)
+                .map(URI::toString)
+                .map(StoreConfig::withoutEncryption)
+                .toList();
     }
 
     private static String withoutEncryption(String address) {

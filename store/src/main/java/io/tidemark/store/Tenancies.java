@@ -84,7 +84,10 @@ final class Tenancies {
             }
         });
         LayoutDescriptor.recordEncryption(config, main.store());
-        if (!homes.isInUseHere() || homes.layout().filter(last -> last.addresses().equals(config.addresses())).isEmpty()) {
+        if (!homes.isInUseHere()
+                || homes.layout()
+                        .filter(last -> last.addresses().equals(config.addresses()))
+                        .isEmpty()) {
             homes.settle(config);
         }
         if (attempts.values().stream().allMatch(attempt -> attempt.isDone() && !attempt.isCompletedExceptionally())) {

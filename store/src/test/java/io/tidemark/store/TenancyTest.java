@@ -1,7 +1,5 @@
 package io.tidemark.store;
 
-import java.util.function.Function;
-import java.util.Objects;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,8 +14,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -370,7 +370,8 @@ class TenancyTest {
     void aMoveOfTheFurtherStoresBeginsAnEra() throws IOException {
         restoreBoth();
 
-        assertThat(new Eras(Stores.openMainAlone(at("copy")), clock).join().firstInstant()).isPositive();
+        assertThat(new Eras(Stores.openMainAlone(at("copy")), clock).join().firstInstant())
+                .isPositive();
     }
 
     @Test
@@ -380,8 +381,10 @@ class TenancyTest {
         Function<URI, ObjectStore> stores = address -> Objects.requireNonNull(buckets.get(address.getHost()));
 
         for (String options : List.of("", "&sse=aws:kms&kms-key=old", "&sse=aws:kms&kms-key=new")) {
-            StoreConfig wanted = new StoreConfig(main, URI.create("s3://log/?endpoint=http://127.0.0.1:1" + options), List.of());
-            new Tenancies(Stores.establish(wanted, stores, clock), stores, address -> {}, clock).acquire(address -> true);
+            StoreConfig wanted =
+                    new StoreConfig(main, URI.create("s3://log/?endpoint=http://127.0.0.1:1" + options), List.of());
+            new Tenancies(Stores.establish(wanted, stores, clock), stores, address -> {}, clock)
+                    .acquire(address -> true);
 
             assertThat(Stores.establish(StoreConfig.of(main), stores, clock)).isEqualTo(wanted);
         }

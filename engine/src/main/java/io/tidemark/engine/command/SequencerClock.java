@@ -1,9 +1,9 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.engine.job.Term;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.state.PassedTime;
 
 /** Asks a table's sequencer whether a time has passed. If so, it sees to it that no later event gets that time. */
 public final class SequencerClock {

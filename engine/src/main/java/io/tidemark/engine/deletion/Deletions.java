@@ -9,6 +9,7 @@ import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.DeletionBegun;
+import io.tidemark.timeline.change.DeletionFailed;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.log.Author;
 import io.tidemark.timeline.state.Deletion;
@@ -22,9 +23,15 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a table's deletions by condition, and those that an earlier sequencer left. See journal/decisions/deleting-by-condition.md. */
 public final class Deletions {
+
+    public static final String FAILS = "{} ends the deletion {} of table {}";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Deletions.class);
 
     /** A deletion holds up compaction and cleanup, so one that keeps failing is given up. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -71,12 +78,19 @@ public final class Deletions {
 
     /** A copy of a request that has failed would begin at a later instant, and take the rows that came since. */
     private TableState begin(Deletion deletion, long firstSeen, TableState judged) {
-        if (failedAfter(new PastRequests(term.node(), judged), deletion.nameOfFailure(), firstSeen)) {
+        if (failedAfter(new PastRequests(term.node(), judged), deletion.nameOfFailure(), firstSeen)
+                || (firstSeen < judged.ledger().voidBefore() && hasEverFailed(deletion, judged))) {
             throw failedBefore(deletion.requestId());
         }
         String author = judged.header().level() >= Deletion.LEVEL_OF_AUTHORS ? Author.current() : null;
         return term.record(new DeletionBegun(deletion.by(author), judged.instant()))
                 .state();
+    }
+
+    private boolean hasEverFailed(Deletion deletion, TableState state) {
+        return new TakenFiles(term.node(), state, term::confirmedState)
+                .untaken(List.of(deletion.nameOfFailure()))
+                .isEmpty();
     }
 
     public static boolean failedAfter(PastRequests past, String name, long instant) {
@@ -111,7 +125,7 @@ public final class Deletions {
                 return pin;
             });
         } catch (RuntimeException | Error failure) {
-            giveUp(pin);
+            giveUp(pin, failure);
             throw failure;
         }
     }
@@ -138,13 +152,19 @@ public final class Deletions {
         }
     }
 
-    /** Nobody hears of a failure before the log has it. A sequencer that takes over between the two records goes on. */
-    private void giveUp(long pin) {
+    /** Nobody hears of a failure before the log has it. */
+    private void giveUp(long pin, Throwable cause) {
         if (!term.lifetime().alive() || !(underWay(pin) instanceof Deletion failed)) {
             throw ErrorCode.UNAVAILABLE.error("The deletion's outcome is unknown. Repeat the request.");
         }
-        term.record(new CommitRejected(failed.nameOfFailure()));
-        term.record(new PinEnded(pin));
+        LOG.warn(FAILS, cause, failed.requestId(), term.state().id());
+        if (term.state().header().level() >= DeletionFailed.FEATURE_LEVEL) {
+            term.record(new DeletionFailed(pin));
+        } else {
+            // A sequencer that takes over between the two goes on.
+            term.record(new CommitRejected(failed.nameOfFailure()));
+            term.record(new PinEnded(pin));
+        }
     }
 
     private @Nullable Deletion underWay(long pin) {

@@ -1,17 +1,16 @@
 package io.tidemark.engine.repair;
 
-import java.util.Collections;
-import io.tidemark.store.Twins;
-import io.tidemark.core.ErrorCode;
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.job.Term;
-import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.settling.RoundsWithout;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,8 +53,9 @@ public record LivenessRepair(Term term) {
     public static void requireNone(List<DamagedObjectException> left) {
         if (!left.isEmpty()) {
             // All are named, since key sets can be given up only together.
-            throw ErrorCode.DAMAGED.error(left.stream().map(DamagedObjectException::getMessage).collect(Collectors.joining("\n"))
-                    + "\nAll else is done. Each such object tells which rows are dead, and the data files are not at fault. Restore it, or"
+            throw ErrorCode.DAMAGED.error(
+                    left.stream().map(DamagedObjectException::getMessage).collect(Collectors.joining("\n"))
+                            + "\nAll else is done. Each such object tells which rows are dead, and the data files are not at fault. Restore it, or"
                             + " give it up with `--give-up OBJECT`. Rows that it deleted then COME BACK, unless a later row"
                             + " with the same key is there, and all earlier instants expire.");
         }
@@ -84,16 +84,19 @@ public record LivenessRepair(Term term) {
 
     /** A round of settling needs all the tail's key sets, so giving up only some would expire instants for nothing. */
     private void requireNoOtherLostKeys(Set<String> givenUp) {
-        List<String> keySets = new LivenessObjects(term.state()).parts().stream().map(part -> part.keys().slice().location()).toList();
+        List<String> keySets = new LivenessObjects(term.state())
+                .parts().stream().map(part -> part.keys().slice().location()).toList();
         if (Collections.disjoint(keySets, givenUp)) {
             return;
         }
         Set<String> others = stillNeeded(keySets.stream()
                 .filter(location -> !givenUp.contains(location)
-                        && Stream.of(location, Twins.of(location)).allMatch(copy -> term.node().store().stat(copy).isEmpty())
+                        && Stream.of(location, Twins.of(location))
+                                .allMatch(copy -> term.node().store().stat(copy).isEmpty())
                         && !new LostKeys(term).mend(location)));
         if (!others.isEmpty()) {
-            throw ErrorCode.REFUSED.error("Lost key sets can be given up only together. Name these too: " + String.join(" ", others));
+            throw ErrorCode.REFUSED.error(
+                    "Lost key sets can be given up only together. Name these too: " + String.join(" ", others));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidemark.iceberg.metadata;
 
-import io.tidemark.store.health.Standing;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.MissingObjectException;
@@ -10,6 +9,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.OwnObject;
+import io.tidemark.store.health.Standing;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -119,7 +119,8 @@ public final class MetadataFolder {
         StringBuilder content = new StringBuilder();
         // A path can pass to another file, whose dead rows are as many but in other places.
         sorted.forEach((path, dead) -> content.append(path).append(Arrays.toString(dead.toArray())));
-        String name = inAStoreInUse("deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet");
+        String name =
+                inAStoreInUse("deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet");
         return FileMetadata.deleteFileBuilder(view.spec(first.specId()))
                 .ofPositionDeletes()
                 .withPath(path(name))
@@ -201,14 +202,17 @@ public final class MetadataFolder {
     }
 
     private String forThisAddress(String name) {
-        return inAStoreInUse(digest(placement().getBytes(StandardCharsets.UTF_8)).substring(0, 8) + "-" + name);
+        return inAStoreInUse(
+                digest(placement().getBytes(StandardCharsets.UTF_8)).substring(0, 8) + "-" + name);
     }
 
     /** A name decides its store. Its first word and its ending say what it is, so they stay. */
     private String inAStoreInUse(String name) {
         String chosen = name;
         for (int salt = 1; store.health().standingOf(folder + chosen) != Standing.IN_USE; salt++) {
-            chosen = new StringBuilder(name).insert(name.indexOf('-') + 1, salt + "_").toString();
+            chosen = new StringBuilder(name)
+                    .insert(name.indexOf('-') + 1, salt + "_")
+                    .toString();
         }
         return chosen;
     }

@@ -124,13 +124,18 @@ public final class MetadataJson {
     /** Makes a read as of a time in the span fail, since the log then names a snapshot that does not exist. */
     public static void hide(ObjectNode json, long fromMillis, long toMillis) {
         TreeMap<Long, Long> logged = new TreeMap<>();
-        json.path("snapshot-log").forEach(entry -> logged.put(entry.path("timestamp-ms").asLong(), entry.path("snapshot-id").asLong()));
+        json.path("snapshot-log")
+                .forEach(entry -> logged.put(
+                        entry.path("timestamp-ms").asLong(),
+                        entry.path("snapshot-id").asLong()));
         Map.Entry<Long, Long> before = logged.lowerEntry(fromMillis);
         if (before != null) {
             logged.put(fromMillis, Long.MAX_VALUE);
             logged.putIfAbsent(toMillis, before.getValue());
             putLog(json, logged);
-            json.put("last-updated-ms", Math.max(toMillis, json.path("last-updated-ms").asLong()));
+            json.put(
+                    "last-updated-ms",
+                    Math.max(toMillis, json.path("last-updated-ms").asLong()));
         }
     }
 

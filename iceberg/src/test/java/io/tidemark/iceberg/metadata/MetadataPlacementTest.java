@@ -1,19 +1,18 @@
 package io.tidemark.iceberg.metadata;
 
-import io.tidemark.iceberg.metadata.IcebergView;
-import io.tidemark.core.ReadCache;
-import io.tidemark.core.SystemScheduler;
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.health.StoreHealth;
-import io.tidemark.store.health.Standing;
-import io.tidemark.format.schema.ColumnDefinition;
-import io.tidemark.format.schema.Schemas;
-import io.tidemark.format.schema.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.ReadCache;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.Standing;
+import io.tidemark.store.health.StoreHealth;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +47,8 @@ class MetadataPlacementTest {
     void itsFilesAvoidAStoreThatIsOutOfUseAndNoEarlierListIsHandedOut(Standing standing) {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             IcebergView view = new IcebergView(SCHEMA, Map.of());
-            MetadataFolder folder = new MetadataFolder(store, new ReadCache(scheduler, 1 << 20), "tables/t/iceberg/", view);
+            MetadataFolder folder =
+                    new MetadataFolder(store, new ReadCache(scheduler, 1 << 20), "tables/t/iceberg/", view);
             String earlier = folder.manifestList("list.avro", List::of);
             List<ObjectInfo> before = store.list("", 9);
 
@@ -62,7 +62,9 @@ class MetadataPlacementTest {
                 folder.metadata(new byte[i]);
             }
 
-            assertThat(store.list("", 99)).allMatch(file -> before.contains(file) || store.health().standingOf(file.location()) == Standing.IN_USE);
+            assertThat(store.list("", 99))
+                    .allMatch(file ->
+                            before.contains(file) || store.health().standingOf(file.location()) == Standing.IN_USE);
             assertThat(folder.manifestList("list.avro", List::of)).isNotEqualTo(earlier);
         }
     }

@@ -17,6 +17,7 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -89,6 +90,9 @@ record DeleteRoutes(Server server) {
                         .anyMatch(event -> ALTERATIONS.contains(event.kind()))) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + table.name() + "' has been altered since instant " + seen
                     + ". Look at it again, and repeat the request.");
+        }
+        if (target.seen() != null && firstSeen < table.ledger().voidBefore()) {
+            throw Ledger.tooOld(new Ledger.Claim(deletion.requestId(), List.of(), List.of()), "instant " + firstSeen);
         }
         if (Deletions.failedAfter(past, nameOfCopies(request), firstSeen)) {
             throw Deletions.failedBefore(deletion.requestId());

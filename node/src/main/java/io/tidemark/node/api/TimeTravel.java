@@ -1,6 +1,5 @@
 package io.tidemark.node.api;
 
-import io.tidemark.timeline.state.LostTime;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -8,6 +7,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.SequencerClock;
 import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.LostTime;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -92,7 +92,8 @@ final class TimeTravel {
     private static void requireNotLost(TableState table, long millis) {
         for (LostTime lost : LostTime.in(table)) {
             if (lost.includes(millis)) {
-                throw ErrorCode.EXPIRED.error("Table '" + table.name() + "' was restored, and cannot tell which rows it had from "
+                throw ErrorCode.EXPIRED.error("Table '" + table.name()
+                        + "' was restored, and cannot tell which rows it had from "
                         + Instant.ofEpochMilli(lost.fromMillis()) + " until " + Instant.ofEpochMilli(lost.toMillis()));
             }
         }

@@ -69,8 +69,10 @@ public final class Heartbeats implements AutoCloseable {
                     .map(others, Math.max(1, others.size()), url -> transport.healthy(url, INTERVAL))
                     .contains(true)) {
                 if (roster.ownLevel() < Fenced.SKIP_LEVEL) {
-                    throw ErrorCode.INVALID.error("The store was restored or copied, and at feature level " + roster.ownLevel()
-                            + " its tables would give the instants of lost commits to new ones. Leave --feature-level out, or give " + Fenced.SKIP_LEVEL + ".");
+                    throw ErrorCode.INVALID.error(
+                            "The store was restored or copied, and at feature level " + roster.ownLevel()
+                                    + " its tables would give the instants of lost commits to new ones. Leave --feature-level out, or give "
+                                    + Fenced.SKIP_LEVEL + ".");
                 }
                 storeLevel.raise(Fenced.SKIP_LEVEL);
             }

@@ -22,8 +22,10 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DeletionBegun;
+import io.tidemark.timeline.change.DeletionFailed;
 import io.tidemark.timeline.change.FilesPacked;
 import io.tidemark.timeline.change.IndexFailed;
+import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.log.Batch;
@@ -64,6 +66,8 @@ public final class Oracle implements StoreWatcher {
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<String, Question> deletions = new HashMap<>();
     private final Set<String> begunDeletions = new HashSet<>();
+    private final Set<String> harmedDeletions = new HashSet<>();
+    private final Set<String> failedDeletions = new HashSet<>();
     private final Set<String> refused = new HashSet<>();
     private final Set<UploadName> committedUploads = new HashSet<>();
     private final Set<Long> mayFail = new HashSet<>();
@@ -136,13 +140,15 @@ public final class Oracle implements StoreWatcher {
         deletions.put(requestId, condition);
     }
 
-    /** Whether it began, and ended with no effect. */
+    void noteFailingDeletion(String requestId, Throwable cause) {
+        if (cause instanceof TidemarkException error && explains(error)) {
+            harmedDeletions.add(requestId);
+        }
+    }
+
+    /** Whether the log has its failure, which only a fault of this run's making excuses. */
     public boolean deletionFailed(String requestId) {
-        return begunDeletions.contains(requestId)
-                && model.instantOf(requestId).isEmpty()
-                && state().pins().values().stream()
-                        .noneMatch(pin -> pin.deletion() != null
-                                && pin.deletion().requestId().equals(requestId));
+        return failedDeletions.contains(requestId);
     }
 
     public void judgeDeleted(String requestId, long instant) {
@@ -415,6 +421,15 @@ public final class Oracle implements StoreWatcher {
         } else if (change instanceof DeletionBegun begun) {
             String id = begun.deletion().requestId();
             Violation.unless(begunDeletions.add(id), () -> "Deletion " + id + " began twice");
+        } else if (change instanceof DeletionFailed || change instanceof PinEnded) {
+            before.pins().minusAll(after.pins().keySet()).values().stream()
+                    .flatMap(pin -> Stream.ofNullable(pin.deletion()))
+                    .forEach(failed -> {
+                        Violation.unless(
+                                harmedDeletions.contains(failed.requestId()),
+                                () -> "Deletion " + failed.requestId() + " failed, and no fault explains that");
+                        failedDeletions.add(failed.requestId());
+                    });
         } else if (change instanceof RowsDeleted deleted) {
             Pin pin = Objects.requireNonNull(before.pins().get(deleted.pin()));
             String id = Objects.requireNonNull(pin.deletion()).requestId();

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.check;
 
 import io.tidemark.core.ReadCache;
+import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.world.InlineScheduler;
 import io.tidemark.simulation.world.StoreWatcher;
@@ -37,6 +38,9 @@ public final class Oracles implements StoreWatcher {
         this.auditCache = new ReadCache(new InlineScheduler(world), Long.MAX_VALUE);
         this.mainName = mainName;
         this.main = new Oracle(world, objects, auditCache, mainSchema);
+        world.onLogging(
+                Deletions.FAILS,
+                told -> of((String) told[2]).noteFailingDeletion((String) told[1], (Throwable) told[0]));
         world.onLogging(
                 Readiness.PAYMENT_BEGINS,
                 told -> of((String) told[0]).readiness().paymentBegins((Long) told[1], (Long) told[2]));

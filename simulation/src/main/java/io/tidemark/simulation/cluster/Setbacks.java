@@ -78,7 +78,8 @@ final class Setbacks {
         separateLog = dice.nextBoolean();
         new TableLog(store, header.id()).create(header, scheduler.nowMillis());
         dice.oneOf(List.<Runnable>of(
-                        this::restore, this::moveToAReplica,
+                        this::restore,
+                        this::moveToAReplica,
                         this::loseSlotAtOnce,
                         this::loseUnwitnessedSlot,
                         this::outliveATrim,

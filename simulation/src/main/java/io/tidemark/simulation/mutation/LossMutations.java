@@ -38,7 +38,11 @@ final class LossMutations {
                     "A canary that was put back begins an era",
                     "Go by its presence",
                     new Edit("Eras", ".equals(Optional.of(entry.arrival()))", ".isPresent()")),
-            new Mutation("era-place", "A store at another place begins an era", "Go by the arrival alone", new Edit("Eras", "isOfThisPlace(entry.canary())", "true")),
+            new Mutation(
+                    "era-place",
+                    "A store at another place begins an era",
+                    "Go by the arrival alone",
+                    new Edit("Eras", "isOfThisPlace(entry.canary())", "true")),
             new Mutation(
                     "canary-renewed",
                     "Each start replaces the canary, so that any restore must put it back",

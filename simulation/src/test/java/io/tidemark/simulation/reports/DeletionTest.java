@@ -1,11 +1,11 @@
 package io.tidemark.simulation.reports;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.core.DamagedObjectException;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
@@ -179,7 +179,7 @@ class DeletionTest {
                     .faults()
                     .refuse(
                             call -> call.subject().equals(file),
-                            _ -> StoreFault.ofRead(StoreFault.Kind.AWAY, file, "its store is away"),
+                            _ -> StoreFault.ofRead(StoreFault.Kind.AWAY, file, Violation.PLANNED),
                             Duration.ofSeconds(seconds));
             CompletableFuture<Optional<Throwable>> failure =
                     story.meanwhile(other -> Optional.ofNullable(catchThrowableOfType(TidemarkException.class, () -> {
@@ -228,17 +228,29 @@ class DeletionTest {
 
     @Test
     void aFailureOutlastsTheMemoryOfRequests() {
-        Story.tell(1, KEYLESS, new Retention(60, 60, 3600), Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000")), story -> {
-            String file = story.fileOf(story.write(row(1, "old"), row(2, "new")));
-            story.cluster.faults().refuse(call -> call.subject().equals(file), _ -> new DamagedObjectException(file, Violation.PLANNED), Duration.ofSeconds(30));
-            assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old"))).isInstanceOf(DamagedObjectException.class);
-            story.cluster.faults().heal();
-            story.client.process().sleep(Duration.ofSeconds(5));
-            long later = story.write(row(3, "old"));
-            story.await("forgetting", () -> story.state().ledger().voidBefore() >= later);
+        Story.tell(
+                1,
+                KEYLESS,
+                new Retention(60, 60, 3600),
+                Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000")),
+                story -> {
+                    String file = story.fileOf(story.write(row(1, "old"), row(2, "new")));
+                    story.cluster
+                            .faults()
+                            .refuse(
+                                    call -> call.subject().equals(file),
+                                    _ -> new DamagedObjectException(file, Violation.PLANNED),
+                                    Duration.ofSeconds(30));
+                    assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old")))
+                            .isInstanceOf(DamagedObjectException.class);
+                    story.cluster.faults().heal();
+                    story.client.process().sleep(Duration.ofSeconds(5));
+                    long later = story.write(row(3, "old"));
+                    story.await("forgetting", () -> story.state().ledger().voidBefore() >= later);
 
-            assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old"))).hasMessageContaining("new request_id");
-        });
+                    assertThatThrownBy(() -> story.client.deleteWhere("d", tagIs("old")))
+                            .hasMessageContaining("new request_id");
+                });
     }
 
     private static void forbid(Story story, String file) {

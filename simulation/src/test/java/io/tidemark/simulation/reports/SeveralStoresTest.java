@@ -1,6 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.engine.lookup.TableReader;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +15,7 @@ import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
@@ -417,26 +417,32 @@ class SeveralStoresTest {
 
     @Test
     void aReadThatMissesItWakesARestingTable() {
-        tell(SETTINGS.with(Map.of("open_tables", "1", "idle_millis", "1000")), Story.TAGGED, 1, 0, (story, stores) -> {
-            IntStream.range(0, FILES).forEach(id -> story.write(row(id, "first")));
-            story.await("a rest", () -> story.state().leader().asleep());
-            stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
+        tell(
+                SETTINGS.with(Map.of("open_tables", "1", "idle_millis", "1000", "upkeep_millis", "12000")),
+                Story.TAGGED,
+                1,
+                0,
+                (story, stores) -> {
+                    IntStream.range(0, FILES).forEach(id -> story.write(row(id, "first")));
+                    story.await("a rest", () -> story.state().leader().asleep());
+                    stores.takeAway(stores.addresses().getFirst(), _ -> true, FurtherStores.Absence.REFUSES);
 
-            story.await("a sequencer", () -> {
-                story.client.ask("read", (server, _) -> {
-                    TableReader reader = server.reader(Cluster.TABLE);
-                    String shard = story.state().paths().work() + story.client.process().uniqueName();
-                    try {
-                        reader.context().store().stat(shard);
-                    } catch (TidemarkException away) {
-                        reader.source().noteFailedRead(away);
-                    }
-                    return true;
+                    story.await("a sequencer", () -> {
+                        story.client.ask("read", (server, _) -> {
+                            TableReader reader = server.reader(Cluster.TABLE);
+                            String shard = story.state().paths().work()
+                                    + story.client.process().uniqueName();
+                            try {
+                                reader.context().store().stat(shard);
+                            } catch (TidemarkException away) {
+                                reader.source().noteFailedRead(away);
+                            }
+                            return true;
+                        });
+                        return !story.state().leader().asleep();
+                    });
+                    stores.bringAllBack();
                 });
-                return !story.state().leader().asleep();
-            });
-            stores.bringAllBack();
-        });
     }
 
     private static void assertOnlyFail(Map<Integer, String> files, ErrorCode code, Story story) {

@@ -168,9 +168,11 @@ public final class S3Store implements ObjectStore {
                 .map(present -> S3Errors.call(
                         "read",
                         object,
-                        () -> client.headObject(head -> head.bucket(object.bucket()).key(object.key()))))
+                        () -> client.headObject(
+                                head -> head.bucket(object.bucket()).key(object.key()))))
                 // Replication keeps the time.
-                .map(head -> head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
+                .map(head ->
+                        head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
     }
 
     @Override

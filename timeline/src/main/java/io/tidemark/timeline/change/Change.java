@@ -21,6 +21,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = CommitRejected.class, name = "commit-rejected"),
     @JsonSubTypes.Type(value = DeletionBegun.class, name = "deletion-begun"),
     @JsonSubTypes.Type(value = DeletionAdvanced.class, name = "deletion-advanced"),
+    @JsonSubTypes.Type(value = DeletionFailed.class, name = "deletion-failed"),
     @JsonSubTypes.Type(value = RowsDeleted.class, name = "rows-deleted"),
     @JsonSubTypes.Type(value = PinTaken.class, name = "pin-taken"),
     @JsonSubTypes.Type(value = PinEnded.class, name = "pin-ended"),

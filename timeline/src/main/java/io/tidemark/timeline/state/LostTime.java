@@ -23,7 +23,8 @@ public record LostTime(long fromMillis, long toMillis) {
     /** A resting table records the restore only when it wakes, which may be much later. */
     private static LostTime between(Event last, Event restore, long passedMillis) {
         long end = Math.min(restore.timeMillis(), restore.instant() / 1000);
-        return new LostTime((passedMillis < end ? Math.max(last.timeMillis(), passedMillis) : last.timeMillis()) + 1, end);
+        return new LostTime(
+                (passedMillis < end ? Math.max(last.timeMillis(), passedMillis) : last.timeMillis()) + 1, end);
     }
 
     public boolean includes(long millis) {

@@ -1,11 +1,11 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.store.health.Standing;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.lookup.Recovery;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.store.health.Standing;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Has a run rebuilt on which the store keeps failing a table's readers. Finding out takes seconds, so none of them waits. */
@@ -25,7 +25,9 @@ final class FailedReads {
 
     void note(TidemarkException failure) {
         // Only a sequencer rebuilds the runs of a store that is away.
-        if (StoreFault.unreadIn(failure).filter(location -> host.node().store().health().standingOf(location) == Standing.AWAY).isPresent()
+        if (StoreFault.unreadIn(failure)
+                        .filter(location -> host.node().store().health().standingOf(location) == Standing.AWAY)
+                        .isPresent()
                 && table.known().leader().asleep()) {
             wakeRequest.callHome();
         }
