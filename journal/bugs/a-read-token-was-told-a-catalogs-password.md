@@ -10,6 +10,9 @@ Our own errors from a catalog's client pass through it too, with their causes, w
 A test of that fix still found secrets in the log, where PostgreSQL's driver and Iceberg's `OAuth2Manager` write warnings of their own. So a node whose catalog has a secret now masks every line of its log.
 It also had a catalog repeat the `Authorization` header, with a token that we never see. What follows `Bearer` or `Basic` is now masked too.
 
+The next test showed that this took every header for a secret, so `X-Api-Version=1` masked each 1 in the log. Only headers with a secret's name count now, and the log spares values of under six characters.
+In a refused login, any long word with a digit is masked as well. An issued token with no digit, repeated with no `Bearer`, would still pass.
+
 **Cost.** Such a message no longer shows the address. It still names the catalog.
 
 **Test.** `CatalogSecretsTest`. Seven of its eight addresses leaked before the change.

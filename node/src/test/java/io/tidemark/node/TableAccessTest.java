@@ -88,6 +88,7 @@ class TableAccessTest {
             assertThat(send("POST", all + "/" + name + "/properties", owner)).startsWith(expected);
             assertThat(send("DELETE", all + "/" + name, "")).startsWith(expected);
         }
+        assertThat(send("POST", all, "{\"namespace\": [\"hr\"]}")).startsWith("409");
         assertThat(send("POST", CATALOG + "/properties", owner)).startsWith("403");
     }
 

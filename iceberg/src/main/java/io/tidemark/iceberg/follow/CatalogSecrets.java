@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 public record CatalogSecrets(Map<String, String> properties) {
     private static final String MASK = "***";
     private static final String SECRET_WORD = "(?i:pass|pwd|secret|token|credential|key|sig)";
-    private static final Pattern SECRET_NAME =
-            Pattern.compile("header\\..*|.*(?i:pass(word|wd|phrase)?|pwd|secret|token|credential|key)");
+    private static final Pattern SECRET_NAME = Pattern.compile(
+            "header\\..*(?i:auth|cookie|sig).*|.*(?i:pass(word|wd|phrase)?|pwd|secret|token|credential|key)");
     private static final Pattern ADDRESS_NAME = Pattern.compile(".*(?i:uri|url|endpoint)");
     private static final Pattern BARE_ADDRESS = Pattern.compile("[^@?;=]*");
 
@@ -27,8 +27,16 @@ public record CatalogSecrets(Map<String, String> properties) {
     private static final Pattern PARAMETER = Pattern.compile(SECRET_WORD + "\\w*=([^&]+)");
 
     /** Of addresses and tokens that the catalog itself has given. */
-    private static final Pattern USUAL_SPELLINGS =
-            Pattern.compile("(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=-]{8,}");
+    private static final Pattern USUAL_SPELLINGS = Pattern.compile(
+            "(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=:-]{8,}");
+
+    /** A catalog that refuses a login may repeat a token that it has issued, which only its client knows. */
+    private static final String REFUSED_LOGIN = "Not authorized";
+
+    private static final Pattern LIKE_A_TOKEN = Pattern.compile("(?<!\\S)(?=\\S*\\d)\\S{12,}");
+
+    /** Shorter text occurs by chance all over a log. */
+    private static final int SHORTEST_IN_THE_LOG = 6;
 
     /** For the process's log, to which drivers and clients write warnings of their own. */
     public PrintStream hiddenIn(PrintStream log) {
@@ -42,7 +50,7 @@ public record CatalogSecrets(Map<String, String> properties) {
             public void write(int next) {
                 line.write(next);
                 if (next == '\n') {
-                    log.print(hiddenIn(line.toString(StandardCharsets.UTF_8)));
+                    log.print(hiddenIn(line.toString(StandardCharsets.UTF_8), SHORTEST_IN_THE_LOG));
                     line.reset();
                 }
             }
@@ -51,12 +59,19 @@ public record CatalogSecrets(Map<String, String> properties) {
     }
 
     String hiddenIn(String message) {
+        return hiddenIn(message, 1);
+    }
+
+    private String hiddenIn(String message, int shortest) {
         String hidden = secrets()
                 .flatMap(secret -> Stream.of(secret, URLEncoder.encode(secret, StandardCharsets.UTF_8)))
                 .map(String::strip)
-                .filter(secret -> !secret.isEmpty())
+                .filter(secret -> secret.length() >= shortest)
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .reduce(message, (text, secret) -> text.replace(secret, MASK));
+        if (hidden.contains(REFUSED_LOGIN)) {
+            hidden = LIKE_A_TOKEN.matcher(hidden).replaceAll(MASK);
+        }
         return USUAL_SPELLINGS.matcher(hidden).replaceAll(MASK);
     }
 

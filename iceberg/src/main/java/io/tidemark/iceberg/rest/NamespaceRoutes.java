@@ -44,12 +44,12 @@ record NamespaceRoutes(Server server, Namespaces stored, String location) {
             throw ErrorCode.INVALID.error(
                     "Cannot create the namespace '" + name + "': it must have one level, and no dot");
         }
-        requireMayChange(name, visitor);
         TreePMap<String, String> properties = TreePMap.from(texts(request, "properties"));
         change(caller, all -> {
             if (name.equals(DEFAULT_NAMESPACE) || all.containsKey(name)) {
                 throw ErrorCode.EXISTS.error("Namespace already exists: " + name);
             }
+            requireMayChange(name, visitor);
             return all.plus(name, properties);
         });
         return described(name, properties);

@@ -73,6 +73,22 @@ class CatalogSecretsTest {
     }
 
     @Test
+    void aHarmlessHeaderOrATinySecretDoesNotGarbleTheLog() {
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        new CatalogSecrets(Map.of("header.X-Team", "parcels", "jdbc.password", "1", "token", "madeup7"))
+                .hiddenIn(new PrintStream(written, true, StandardCharsets.UTF_8))
+                .print("Table parcels is at instant 11\n");
+
+        assertThat(written.toString(StandardCharsets.UTF_8)).isEqualTo("Table parcels is at instant 11\n");
+    }
+
+    @Test
+    void aRefusedLoginRepeatsNoTokenThatTheCatalogIssued() {
+        assertThat(new CatalogSecrets(Map.of()).hiddenIn("Not authorized: ver:1-hint:12-madeup7 has expired"))
+                .isEqualTo("Not authorized: *** has expired");
+    }
+
+    @Test
     void anAddressWithNoRoomForASecretStays() {
         String message = "Connect to http://lake.example:8181/api failed";
         assertThat(new CatalogSecrets(Map.of("uri", "http://lake.example:8181/api")).hiddenIn(message))
