@@ -18,12 +18,13 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The values to look up: one a line, or CSV or JSON under the names of the index's columns. */
 final class ValuesFile {
     private static final Pattern GUARDED_CELL = Pattern.compile("^\"'+[-=+@\t]");
+    private static final Pattern AROUND_A_PATH = Pattern.compile("\\w+\\(|\\)|\\[]");
     private static final Pattern NAME_OF_JSON = Pattern.compile("(?i).*\\.(jsonl?|ndjson)");
     private static final Pattern NAME_OF_CSV = Pattern.compile("(?i).*\\.[ct]sv");
 
@@ -77,11 +78,11 @@ final class ValuesFile {
             List<String> columns = columnNames.get();
             List<String> header = namesIn(lines.getFirst());
             List<Integer> fields = columns.stream()
-                    .map(column -> fieldOf(column, header, columns))
+                    .map(column -> fieldOf(column, header))
                     .takeWhile(field -> field >= 0)
                     .toList();
             if (!fields.isEmpty()
-                    && columns.stream().skip(fields.size()).anyMatch(column -> fieldOf(column, header, columns) >= 0)) {
+                    && columns.stream().skip(fields.size()).anyMatch(column -> mayName(column, header, fields))) {
                 throw ErrorCode.INVALID.error("Its first line names later columns of the index, but not '"
                         + columns.get(fields.size()) + "'");
             }
@@ -112,23 +113,21 @@ final class ValuesFile {
         return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
     }
 
-    /** A term such as {@code upper(to.postcode)} may go by a shorter name, unless that could be another term's. */
-    private static int fieldOf(String term, List<String> header, List<String> terms) {
-        List<String> others = terms.stream()
-                .filter(other -> !other.equals(term))
-                .flatMap(ValuesFile::namesOf)
-                .toList();
-        return Stream.concat(namesOf(term).limit(1), namesOf(term).filter(name -> !others.contains(name)))
-                .filter(header::contains)
-                .findFirst()
-                .map(header::indexOf)
-                .orElse(-1);
+    /** A term such as {@code upper(barcodes[])} may go by its path. */
+    private static int fieldOf(String term, List<String> header) {
+        String name = term.strip().toLowerCase(Locale.ROOT);
+        return header.indexOf(header.contains(name) ? name : pathOf(term));
     }
 
-    private static Stream<String> namesOf(String term) {
-        String name = term.strip().toLowerCase(Locale.ROOT);
-        String path = name.replaceAll("\\w+\\(|\\)|\\[]", "");
-        return Stream.of(name, path, path.substring(path.lastIndexOf('.') + 1));
+    private static String pathOf(String term) {
+        return AROUND_A_PATH.matcher(term.strip().toLowerCase(Locale.ROOT)).replaceAll("");
+    }
+
+    /** A field's bare name could also be another column's, so it is never taken for that field. */
+    private static boolean mayName(String term, List<String> header, List<Integer> taken) {
+        String path = pathOf(term);
+        return IntStream.of(fieldOf(term, header), header.indexOf(path.substring(path.lastIndexOf('.') + 1)))
+                .anyMatch(field -> field >= 0 && !taken.contains(field));
     }
 
     private List<Object> plain(List<String> lines, Function<String, Object> ofLine) {

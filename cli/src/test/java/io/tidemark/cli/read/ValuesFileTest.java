@@ -84,9 +84,13 @@ class ValuesFileTest {
 
     @Test
     void noColumnOfTheIndexIsDroppedFromCsv() throws IOException {
-        for (String term : List.of("postcode[]", "to.postcode", "upper(stops[].postcode)")) {
+        for (String term : List.of("postcode[]", "upper(postcode[])")) {
             assertThat(read("a.csv", "depot,postcode\n1,e1\n", "depot", term)).containsExactly(List.of("1", "e1"));
         }
+        assertThatThrownBy(() -> read("a.csv", "depot,postcode\n1,e1\n", "depot", "to.postcode"))
+                .hasMessageContaining("not 'to.postcode'");
+        assertThatThrownBy(() -> read("a.csv", "id,customer\n1,x\n", "customer.id"))
+                .hasMessageContaining("customer.id");
         assertThat(read("a.csv", "town\nYork\n", "town", "to.town")).containsExactly("York");
         assertThat(read("a.csv", "depot,postcode\n1,e1\n", "depot", "upper(trim(postcode))"))
                 .containsExactly(List.of("1", "e1"));
