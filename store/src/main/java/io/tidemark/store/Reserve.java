@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.store.s3.S3Errors;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.util.List;
@@ -18,6 +19,11 @@ public record Reserve(ObjectStore store, Scheduler scheduler) {
     private static final int PIECES = 4;
 
     private static final int PIECE_BYTES = 512 << 10;
+
+    /** Whether a store has itself said that it has no room. */
+    public static boolean isFull(TidemarkException failure) {
+        return FolderStore.isFull(failure) || S3Errors.isFull(failure);
+    }
 
     /** Does what there is room for. */
     public void fill() {

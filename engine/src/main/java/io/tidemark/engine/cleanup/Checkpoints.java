@@ -53,7 +53,7 @@ public final class Checkpoints {
     private boolean mayBeDue() {
         Checkpoint previous = last;
         Head head = timeline.known();
-        return previous == null || head.slot() >= slotOfNext(previous, term.settings()) || isOld(head);
+        return !head.state().header().dropped() && (previous == null || head.slot() >= slotOfNext(previous, term.settings()) || isOld(head));
     }
 
     private boolean isOld(Head head) {
@@ -87,6 +87,9 @@ public final class Checkpoints {
             Head head = timeline.known();
             if (previous.slot() < head.slot()) {
                 follow(previous, head);
+            } else if (previous.slot() == head.slot()) {
+                // That it is listed does not show that it can be read.
+                write(head);
             }
         }
     }

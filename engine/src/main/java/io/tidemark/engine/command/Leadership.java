@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
@@ -34,7 +35,8 @@ public record Leadership(
 
     public static Leadership begin(
             Term term,
-            Timeline timeline,
+ NewDeletes newDeletes,
+ Timeline timeline,
             WritesInFlight writes,
             ImportPolicy imports,
             KeptHashes hashes,
@@ -44,7 +46,7 @@ public record Leadership(
             Supplier<TableReader> reader) {
         IndexJobs indexes = new IndexJobs(term, entries);
         Builds builds = new Builds(term);
-        TableJobs jobs = new TableJobs(term, timeline, indexes, builds);
+        TableJobs jobs = new TableJobs(term, timeline, indexes, builds, newDeletes);
         Follower follower = new Follower(term, room, hasName);
         // First, since no job may meet a file that the source has expired before the follower can explain that.
         follower.start();

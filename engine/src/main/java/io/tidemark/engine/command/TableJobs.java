@@ -1,5 +1,8 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.store.Reserve;
+import io.tidemark.engine.repair.NewDeletes;
+import io.tidemark.engine.repair.Successors;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -57,6 +60,7 @@ public final class TableJobs {
     private final SmallFiles smallFiles;
     private final Cleanup cleanup;
     private final Checkpoints checkpoints;
+    private final Successors successors;
     private final Rounds compactRounds;
     private final Rounds tidyRounds;
 
@@ -66,7 +70,7 @@ public final class TableJobs {
     private final Rounds twinRounds;
 
     /** Terms may be shorter than any interval, so each job picks up where the state shows that it had got to. */
-    public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds) {
+    public TableJobs(Term term, Timeline timeline, IndexJobs indexes, Builds builds, NewDeletes newDeletes) {
         this.term = term;
         this.keyIndexing = new KeyIndexing(term, builds);
         this.unreadable = new UnreadableFiles(term, new LostKeys(term));
@@ -78,6 +82,7 @@ public final class TableJobs {
         this.compaction = new Compaction(term, unreadable, gaps);
         this.cleanup = new Cleanup(term, indexes);
         this.checkpoints = new Checkpoints(term, timeline);
+        this.successors = new Successors(term, newDeletes);
         this.smallFiles = new SmallFiles(term);
         this.compactRounds = new Rounds(term, sinceLastUpkeep());
         this.tidyRounds = new Rounds(term, sinceLastUpkeep());
@@ -196,13 +201,9 @@ public final class TableJobs {
             term.lifetime().attempt("Folding", () -> folding.review(effort));
         }
         Cleanup.Doomed doomed = markMakingRoom(retention, furthestHorizon, effort);
-        if (effort == Effort.BACKGROUND) {
-            sweepBehindACheckpoint(doomed);
-            cleanup.repack(effort);
-        } else {
-            // The store may be full, and a checkpoint would take the room of the reserve.
-            cleanup.sweep(doomed);
-            cleanup.repack(effort);
+        sweepBehindACheckpoint(doomed);
+        cleanup.repack(effort);
+        if (effort != Effort.BACKGROUND) {
             cleanRounds.run(() -> checkpoints.replaceLog(effort == Effort.PURGE));
         }
         if (effort == Effort.PURGE) {
@@ -225,21 +226,23 @@ public final class TableJobs {
     /** Returns whether anything was deleted. */
     private boolean deleteUnnamed(Effort effort) {
         Cleanup.Doomed unnamed = cleanRounds.call(() -> cleanup.markUnnamed(effort));
-        if (effort == Effort.BACKGROUND) {
-            sweepBehindACheckpoint(unnamed);
-        } else {
-            cleanup.sweep(unnamed);
-        }
+        sweepBehindACheckpoint(unnamed);
         return !unnamed.locations().isEmpty();
     }
 
     /** A log that loses a slot is cut back, and the state before that slot needs its objects. A full store must still be swept. */
     private void sweepBehindACheckpoint(Cleanup.Doomed doomed) {
-        if (!doomed.locations().isEmpty()) {
-            term.lifetime()
-                    .attempt("Checkpointing table " + term.state().name(), () -> checkpoints.cover(doomed.instant()));
+        if (doomed.locations().isEmpty()) {
+            return;
         }
-        cleanup.sweep(doomed);
+        try {
+            checkpoints.cover(doomed.instant());
+        } catch (TidemarkException e) {
+            if (!Reserve.isFull(e)) {
+                throw e;
+            }
+        }
+        successors.sweep(doomed, cleanup::sweep);
     }
 
     /** What erasure needs beyond a round of cleanup. It is due once in each term, however short. */

@@ -141,6 +141,11 @@ public final class Job implements AutoCloseable {
 
     /** Queues a record behind this job's earlier ones. A refusal fails the job. */
     public CompletableFuture<Outcome> record(Change change) {
+        try {
+            term.readBack().accept(change);
+        } catch (TidemarkException unreadable) {
+            return vital(CompletableFuture.failedFuture(unreadable));
+        }
         return vital(submit(change));
     }
 

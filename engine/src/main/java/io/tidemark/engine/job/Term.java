@@ -1,5 +1,6 @@
 package io.tidemark.engine.job;
 
+import java.util.function.Consumer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
@@ -15,7 +16,11 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** One server's term as a table's sequencer: what its jobs work with. */
+/**
+ * One server's term as a table's sequencer: what its jobs work with.
+ *
+ * @param readBack throws if a change that is about to be recorded names an object that cannot be read
+ */
 public record Term(
         NodeContext node,
         Sequencer sequencer,
@@ -24,12 +29,13 @@ public record Term(
 
         LostFiles lostFiles,
         Backfills backfills,
-        ReadFaults readFaults) {
+        ReadFaults readFaults,
+        Consumer<Change> readBack) {
     /** At the usual commit rate, long enough for a background record to ride along with a commit. */
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
-    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime) {
-        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node));
+    public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, Consumer<Change> readBack) {
+ this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node), readBack);
     }
 
     public TableState state() {
@@ -45,6 +51,7 @@ public record Term(
     }
 
     public Outcome record(Change change) {
+        readBack.accept(change);
         return scheduler().await(sequencer.submit(change, Duration.ZERO));
     }
 

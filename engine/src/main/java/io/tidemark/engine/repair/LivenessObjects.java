@@ -31,19 +31,7 @@ record LivenessObjects(TableState state) {
     }
 
     Map<String, ReadLiveness> reads(FileQuery vectorsOf) {
-        Map<String, ReadLiveness> reads = new TreeMap<>();
-        Function<Slice, ReadLiveness> of = slice -> reads.computeIfAbsent(
-                slice.location(), _ -> new ReadLiveness(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
-        for (PartKeys part : parts()) {
-            of.apply(part.keys().slice()).keySets().add(part.keys());
-        }
-        for (DeleteLogShard shard : state.tail().log().shards()) {
-            of.apply(shard.slice()).shards().add(shard);
-        }
-        state.retainedFiles(vectorsOf)
-                .flatMap(file -> Stream.ofNullable(file.vector()))
-                .forEach(vector -> of.apply(vector.slice()).vectors().add(vector.slice()));
-        return reads;
+return ReadLiveness.byObject(parts(), state.tail().log().shards(), state.retainedFiles(vectorsOf).flatMap(file -> Stream.ofNullable(file.vector())));
     }
 
     /** Reads them all on this node. */

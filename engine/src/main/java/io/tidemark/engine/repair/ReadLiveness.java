@@ -1,5 +1,12 @@
 package io.tidemark.engine.repair;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
+import io.tidemark.timeline.state.VectorRef;
+import io.tidemark.format.tail.PartKeys;
 import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
@@ -16,8 +23,25 @@ public record ReadLiveness(List<KeysRef> keySets, List<DeleteLogShard> shards, L
         implements StorageTask<Boolean> {
     private static final int DELETES_AT_A_TIME = 1 << 18;
 
-    @Override
-    public Boolean run(Storage node) {
+    /** By location. */
+    static Map<String, ReadLiveness> byObject(List<PartKeys> parts, List<DeleteLogShard> shards, Stream<VectorRef> vectors) {
+        Map<String, ReadLiveness> reads = new TreeMap<>();
+        Function<Slice, ReadLiveness> of = slice -> reads.computeIfAbsent(
+                slice.location(), _ -> new ReadLiveness(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+        parts.forEach(part -> of.apply(part.keys().slice()).keySets().add(part.keys()));
+        shards.forEach(shard -> of.apply(shard.slice()).shards().add(shard));
+        vectors.forEach(vector -> of.apply(vector.slice()).vectors().add(vector.slice()));
+        return reads;
+    }
+
+    long bytes() {
+        return Stream.of(keySets.stream().map(KeysRef::slice), shards.stream().map(DeleteLogShard::slice), vectors.stream())
+                .flatMap(Function.identity())
+                .mapToLong(Slice::length)
+                .sum();
+    }
+
+    @Override public Boolean run(Storage node) {
         Readers readers = Readers.of(node).afresh();
         keySets.forEach(keys -> LivenessObjects.read(readers, keys));
         for (DeleteLogShard shard : shards) {

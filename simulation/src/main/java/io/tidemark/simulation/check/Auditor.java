@@ -1,5 +1,7 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.store.Twins;
+import io.tidemark.engine.job.NamedObjects;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -148,8 +150,9 @@ final class Auditor implements TableSource {
     }
 
     private void audit(long at) {
-        // Only a story harms a data file, and nothing can then read the instants that have it.
-        if (state.filesAt(at).anyMatch(file -> sabotaged.test(file.source().location()))) {
+        // Only a story harms a data file or a pair of twins, and nothing can then read the instants that have it.
+        if (state.filesAt(at).anyMatch(file -> sabotaged.test(file.source().location()))
+                || NamedObjects.twinned(state).anyMatch(first -> sabotaged.test(first) && sabotaged.test(Twins.of(first)))) {
             return;
         }
         model.check(

@@ -355,6 +355,9 @@ public final class Oracle implements StoreWatcher {
         Violation.unless(
                 !neededAt(state.instant()).contains(location),
                 () -> location + " was deleted, and a retained instant needs it");
+        if (location.startsWith(state.paths().root()) && !state.header().dropped()) {
+            checkIsBehindACheckpoint(location);
+        }
         for (long pin : state.pins().keySet()) {
             Violation.unless(
                     !neededAt(pin).contains(location), () -> location + " was deleted, and pin " + pin + " needs it");
@@ -369,6 +372,16 @@ public final class Oracle implements StoreWatcher {
                             () -> location + " was deleted while it could still be committed");
                     world.reach(RarePath.UNCOMMITTED_UPLOAD_DELETED);
                 });
+    }
+
+    /** A log that loses a slot is cut back to the state before it. */
+    private void checkIsBehindACheckpoint(String location) {
+        long newest = new TableLog(objects, state().id()).latestCheckpointSlot();
+        for (TableState later : statesBySlot.subList((int) newest, statesBySlot.size())) {
+            Violation.unless(
+                    !neededAt(later.instant()).contains(location),
+                    () -> location + " was deleted, and no checkpoint has passed instant " + later.instant());
+        }
     }
 
     /** Nothing else holds the history that the newest checkpoint does. Its name, and its parts', end with a countdown. */

@@ -29,8 +29,17 @@ final class EvidenceMutations {
                     "Take the put's reply for proof",
                     new Edit(
                             "CheckpointParts",
-                            "WholeObjects.flaw(store, location, own ? bytes.length : 1)",
-                            "java.util.Optional.empty()")),
+                            "Envelope.isIntact(store.get(location))", "true")),
+            new Mutation(
+                    "swept-behind-checkpoint",
+                    "An object goes only once a checkpoint does without it",
+                    "Sweep though the checkpoint has failed",
+                    new Edit("TableJobs", "!Reserve.isFull(e)", "false")),
+            new Mutation(
+                    "successors-read",
+                    "A record of deletes goes only once those that replace it have been read",
+                    "Read none",
+                    new Edit("repair/Successors", "read.run(term.node())", "{}")),
             new Mutation(
                     "held-keys-read",
                     "Keys that are moved are read back before their originals go",

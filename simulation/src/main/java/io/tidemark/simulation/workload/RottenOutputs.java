@@ -1,5 +1,12 @@
 package io.tidemark.simulation.workload;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
+import io.tidemark.store.Twins;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
@@ -15,8 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes compactions' outputs unreadable for a while, and checks that their inputs stay. The harm begins as the record lands,
- * so no round of cleanup can have found the output sound.
+ * Makes the outputs of compactions, merges and folds unreadable for a while, and checks that their inputs stay. The harm
+ * begins as the record lands, so no round of cleanup can have found the output sound.
  */
 final class RottenOutputs {
     private static final int IN_FIRST_PAGE = 12;
@@ -26,6 +33,7 @@ final class RottenOutputs {
     private final Dice dice;
     private final SimulatedProcess culprit;
     private final List<DataFile> rotten = new ArrayList<>();
+    private Set<String> recordsOfDeletes = Set.of();
 
     /** No more outputs rot once the culprit has ended. */
     RottenOutputs(Cluster cluster, SimulatedProcess culprit) {
@@ -44,6 +52,10 @@ final class RottenOutputs {
                     () -> "The inputs of " + output.source().location() + " expired while it could not be read");
             cluster.world().reachIf(change instanceof Cleaned, RarePath.INPUTS_KEPT_FOR_A_ROTTEN_OUTPUT);
         }
+        if (change instanceof DeletesMerged || change instanceof VectorsGrown) {
+            rotRecordsOfDeletes(state);
+        }
+        recordsOfDeletes = NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
         if (change instanceof Compacted && culprit.alive() && dice.chance(0.3)) {
             state.files().addedAt(state.instant()).forEach(this::rot);
         }
@@ -61,5 +73,26 @@ final class RottenOutputs {
         }
         rotten.add(output);
         cluster.world().after(duration, () -> rotten.remove(output));
+    }
+
+    private void rotRecordsOfDeletes(TableState state) {
+        List<String> named = NamedObjects.twinned(state).sorted().toList();
+        List<String> inputs = recordsOfDeletes.stream().filter(old -> !named.contains(old)).toList();
+        String output = named.stream().filter(one -> !recordsOfDeletes.contains(one)).findFirst().orElse(null);
+        if (output == null || inputs.isEmpty() || !culprit.alive() || !dice.chance(0.3)) {
+            return;
+        }
+        Duration duration = dice.millis(1000, 8000);
+        cluster.oracle().allowToMiss(output);
+        List.of(output, Twins.of(output)).forEach(copy -> cluster.faults().hide(copy, duration));
+        cluster.world().after(duration.minusMillis(1), () -> {
+            TableState now = cluster.oracle().state();
+            Violation.unless(
+                    !cluster.faults().harms(output)
+                            || now.header().dropped()
+                            || NamedObjects.twinned(now).noneMatch(output::equals)
+                            || inputs.stream().allMatch(cluster::stores),
+                    () -> "An input of " + output + " was deleted while it could not be read");
+        });
     }
 }

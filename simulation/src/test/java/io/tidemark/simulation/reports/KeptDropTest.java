@@ -1,5 +1,12 @@
 package io.tidemark.simulation.reports;
 
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.simulation.model.Cargo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
@@ -34,6 +41,26 @@ class KeptDropTest {
             assertThat(story.cluster.stores(file)).isTrue();
             story.client.process().sleep(Duration.ofSeconds(ERASE_SECONDS / 2));
             assertThat(story.cluster.stores(file)).isFalse();
+        });
+    }
+
+    @Test
+    void aCheckpointThatFallsDueWithTheDropTakesNoRows() {
+        Settings settings = Settings.DEFAULT.with(Map.of("checkpoint_slots", "1", "page_files", "2"));
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, settings, story -> {
+            story.commit(IntStream.range(0, 6)
+                    .mapToObj(id -> story.client.writeFile(Story.TAGGED, List.<Object[]>of(Story.row(id, "a"))))
+                    .toArray(Cargo[]::new));
+            story.client.process().sleep(Duration.ofSeconds(5));
+            new KeptDrops(story.client.store()).noteMiss(Cluster.TABLE);
+            story.client.ask("drop", (server, _) -> {
+                server.dropTable(server.tableToDrop(Cluster.TABLE), false, Caller.PRESENT);
+                return true;
+            });
+            story.client.process().sleep(Duration.ofSeconds(5));
+
+            Timeline restarted = new Timeline(new TableLog(story.client.store(), story.state().id()), story.client.process());
+            assertThat(restarted.fresh().state().files().live().rows()).isEqualTo(6);
         });
     }
 }

@@ -111,6 +111,10 @@ public final class S3Errors {
         return reply instanceof S3Exception s3 && codeOf(s3).endsWith("QuotaExceeded");
     }
 
+    public static boolean isFull(TidemarkException failure) {
+        return failure.getCause() instanceof SdkServiceException reply && (reply.statusCode() == 507 || isOverQuota(reply));
+    }
+
     static boolean hasCode(S3Exception failure, String code) {
         return code.equals(codeOf(failure));
     }

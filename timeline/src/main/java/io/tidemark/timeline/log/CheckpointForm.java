@@ -87,15 +87,18 @@ record CheckpointForm(int sliceEntries) {
     /** The names of the parts of the head, whose lists are empty if there are slices, and of each slice. */
     record Contents(List<String> head, List<List<String>> slices) {}
 
-    /** Stores the parts, if it takes any, and returns the bytes that name them. */
+    /** Stores the parts, if it takes any, and returns the bytes that name them. It reads all back, one slice at a time. */
     byte[] encode(Head head, CheckpointParts parts, LongConsumer written) {
         Lists lists = Lists.of(head.state());
         if (lists.longest() <= sliceEntries) {
             List<byte[]> frame = new ArrayList<>();
             List<String> names = parts.writeIfLarge(head, "head", written, frame::add);
-            return names.isEmpty()
-                    ? WHOLE.envelope().seal(frame.getFirst())
-                    : DIVIDED.seal(CONTENTS.encode(new Contents(names, List.of())));
+            if (names.isEmpty()) {
+                byte[] whole = WHOLE.envelope().seal(frame.getFirst());
+                WHOLE.decode(whole, "a new checkpoint");
+                return whole;
+            }
+            return DIVIDED.seal(CONTENTS.encode(new Contents(parts.readBack(names, WHOLE), List.of())));
         }
         List<List<String>> slices = new ArrayList<>();
         Iterator<DataFile> files = lists.files().values().iterator();
@@ -103,13 +106,11 @@ record CheckpointForm(int sliceEntries) {
         Iterator<Event> history = lists.history().values().iterator();
         Iterator<Snapshot> snapshots = lists.snapshots().values().iterator();
         for (int done = 0; done < lists.longest(); done += sliceEntries) {
-            slices.add(parts.write(
-                    new Slice(take(files), take(tail), take(history), take(snapshots)),
-                    "slice" + slices.size(),
-                    written));
+            Slice slice = new Slice(take(files), take(tail), take(history), take(snapshots));
+            slices.add(parts.readBack(parts.write(slice, "slice" + slices.size(), written), SLICE));
         }
-        return DIVIDED.seal(
-                CONTENTS.encode(new Contents(parts.write(Lists.EMPTY.putInto(head), "head", written), slices)));
+        List<String> rest = parts.readBack(parts.write(Lists.EMPTY.putInto(head), "head", written), WHOLE);
+        return DIVIDED.seal(CONTENTS.encode(new Contents(rest, slices)));
     }
 
     static Head decode(byte[] sealed, String location, CheckpointParts parts, Scheduler scheduler) {

@@ -54,22 +54,33 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
     /** The log is trimmed on the strength of a checkpoint, so a reply to its put is not enough. */
     static void putWhole(ObjectStore store, String location, byte[] bytes) {
         // Another writer may have cut the same head in other slices.
-        boolean own = store.putIfAbsent(location, bytes);
-        if (!own && isDamaged(store, location)) {
+        store.putIfAbsent(location, bytes);
+        if (!isIntact(store, location)) {
             store.put(location, bytes);
-            own = true;
+            if (!isIntact(store, location)) {
+                throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + location + " reads back with other bytes");
+            }
         }
-        WholeObjects.flaw(store, location, own ? bytes.length : 1).ifPresent(flaw -> {
-            throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + flaw);
-        });
     }
 
-    private static boolean isDamaged(ObjectStore store, String location) {
+    private static boolean isIntact(ObjectStore store, String location) {
         try {
-            return !Envelope.isIntact(store.get(location));
-        } catch (DamagedObjectException unreadable) {
+            return Envelope.isIntact(store.get(location));
+        } catch (MissingObjectException lostOrTrimmed) {
             // One that has just been trimmed must not come back.
-            return !(unreadable instanceof MissingObjectException);
+            throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + location + " is missing");
+        } catch (DamagedObjectException unreadable) {
+            return false;
+        }
+    }
+
+    /** Returns the names once their parts have been decoded. */
+    List<String> readBack(List<String> names, StoredForm<?> form) {
+        try {
+            read(names, form);
+            return names;
+        } catch (DamagedObjectException flaw) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint. " + flaw.getMessage());
         }
     }
 

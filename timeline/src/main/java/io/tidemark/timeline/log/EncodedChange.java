@@ -29,8 +29,14 @@ final class EncodedChange {
 
     private final byte[] frame;
 
-    EncodedChange(Change change) {
+    /** Throws unless nodes of that level can read the change back. Null for a small one, which will share a batch. */
+    static @Nullable EncodedChange prove(Change change, int level) {
         byte[] start = Smile.write(new Start(List.of(change)));
+        Smile.requireReadable(start, Start.class, level);
+        return change.large() ? new EncodedChange(start) : null;
+    }
+
+    private EncodedChange(byte[] start) {
         // Without its last byte, the object stays open.
         frame = Zstd.compress(Arrays.copyOf(start, start.length - 1), StoredForm.COMPRESSION_LEVEL);
     }

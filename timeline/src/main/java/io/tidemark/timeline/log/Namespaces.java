@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
@@ -44,6 +45,7 @@ public final class Namespaces {
                 throw ErrorCode.TOO_LARGE.error(
                         "Cannot keep more than " + MAX_CHARACTERS + " characters of namespaces and their properties");
             }
+            Smile.requireReadable(Smile.write(after), Version.class, FeatureLevel.NEWEST);
             String location = FOLDER + TableLog.countdown(after.generation());
             if (store.putIfAbsent(location, VERSION.encode(after))
                     || read(location).token().equals(after.token())) {

@@ -40,7 +40,8 @@ public final class Sequencer implements AutoCloseable {
     private record Request(
             Change change,
             @Nullable EncodedChange encoded,
-            @Nullable String caller,
+ @Nullable RuntimeException unreadable,
+ @Nullable String caller,
             boolean joinsPrevious,
             CompletableFuture<Outcome> reply) {}
 
@@ -140,18 +141,24 @@ public final class Sequencer implements AutoCloseable {
      * @param patience how long it may wait to share a batch. Background work waits, so that commits don't queue behind it.
      */
     public CompletableFuture<Outcome> submit(Change change, Duration patience) {
-        EncodedChange encoded = change.large() ? new EncodedChange(change) : null;
-        Request request = new Request(change, encoded, Author.current(), false, new CompletableFuture<>());
-        enqueue(List.of(request), patience);
-        return request.reply();
+        return submitTogether(List.of(change), patience).getFirst();
     }
 
     /** As {@link #submit}, but in one batch, so that neither a reader nor a successor finds a state between these changes. */
     public List<CompletableFuture<Outcome>> submitTogether(List<Change> together, Duration patience) {
-        List<Request> requests = IntStream.range(0, together.size())
-                .mapToObj(place ->
-                        new Request(together.get(place), null, Author.current(), place > 0, new CompletableFuture<>()))
-                .toList();
+        EncodedChange encoded = null;
+        RuntimeException unreadable = null;
+        try {
+            for (Change change : together) {
+                encoded = change instanceof Barrier ? null : EncodedChange.prove(change, state().header().level());
+            }
+        } catch (RuntimeException e) {
+            unreadable = e;
+        }
+        List<Request> requests = new ArrayList<>();
+        for (Change change : together) {
+            requests.add(new Request(change, together.size() == 1 ? encoded : null, unreadable, Author.current(), !requests.isEmpty(), new CompletableFuture<>()));
+        }
         enqueue(requests, patience);
         return requests.stream().map(Request::reply).toList();
     }
@@ -269,6 +276,9 @@ public final class Sequencer implements AutoCloseable {
                 Verdict verdict = StateMachine.decide(state, request.change());
                 if (verdict instanceof Verdict.Accepted) {
                     timeline.log().checkWritable(state, request.change());
+                    if (request.unreadable() != null) {
+                        throw request.unreadable();
+                    }
                     state = StateMachine.apply(state, request.change(), timeMillis, request.caller());
                     if (request.caller() != null) {
                         callers.put(changes.size(), request.caller());

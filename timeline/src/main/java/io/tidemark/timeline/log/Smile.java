@@ -1,5 +1,8 @@
 package io.tidemark.timeline.log;
 
+import com.fasterxml.jackson.dataformat.smile.SmileFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.tidemark.timeline.state.AnyLength;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
@@ -38,7 +41,9 @@ import org.pcollections.TreePSet;
 
 /** Records as Smile, Jackson's binary JSON: the encoding of the log and of messages between nodes. */
 public final class Smile {
-    static final ObjectMapper MAPPER = SmileMapper.builder()
+    private static final SmileFactory OF_OLDER_NODES = new SmileFactory();
+
+    static final ObjectMapper MAPPER = SmileMapper.builder(AnyLength.of(SmileFactory.builder()))
             .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
             .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
@@ -89,6 +94,19 @@ public final class Smile {
             return MAPPER.readValue(bytes, type);
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot decode a " + type.getSimpleName() + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws unless every node that may serve a table of this level can read the bytes. */
+    static void requireReadable(byte[] bytes, Class<?> type, int level) {
+        try (JsonParser parser = (level < AnyLength.FEATURE_LEVEL ? OF_OLDER_NODES : MAPPER.getFactory()).createParser(bytes)) {
+            MAPPER.readValue(parser, type);
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error(
+                    "Nothing was stored, since it could not be read back"
+                            + (level < AnyLength.FEATURE_LEVEL ? " by a node that has not been upgraded: " : ": ")
+                            + e.getMessage(),
+                    e);
         }
     }
 

@@ -106,6 +106,7 @@ public final class TableLog {
         String caller = Author.current();
         Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
         FeatureLevel.checkAllows(header.level(), created);
+        EncodedChange.prove(created, header.level());
         store.putIfAbsent(
                 slot(1), encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created), callers)));
         return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
@@ -137,6 +138,10 @@ public final class TableLog {
 
     /** The object that names the parts and pages comes last, so a checkpoint that is listed is whole. */
     private Checkpoint writeCheckpoint(Head head, int sliceEntries, Consumer<List<Runnable>> runAll) {
+        if (head.state().header().dropped() && head.state().files().nextId() > 0) {
+            // Its checkpoint would have no files, and its rows may have to be kept.
+            throw ErrorCode.NOT_FOUND.error("Table '" + head.state().name() + "' has been dropped");
+        }
         checkWritable(head.state(), head);
         Head rest = pages.write(head, Math.min(sliceEntries, PackedFiles.MOST_FILES), runAll);
         AtomicLong partBytes = new AtomicLong();

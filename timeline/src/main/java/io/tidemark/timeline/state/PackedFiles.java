@@ -1,5 +1,6 @@
 package io.tidemark.timeline.state;
 
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class PackedFiles {
     public static final int MOST_FILES = TextIndex.MOST_PLACES;
 
-    private static final ObjectMapper BINDINGS = JsonMapper.builder()
+    private static final ObjectMapper BINDINGS = JsonMapper.builder(AnyLength.of(new JsonFactoryBuilder()))
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
             .build();

@@ -1,5 +1,6 @@
 package io.tidemark.timeline.log;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,7 +43,9 @@ class FeatureLevelTest {
             @Since(NEXT) long count,
             @Since(NEXT) @Nullable List<String> tags) {}
 
+    /** Its name is borrowed, so that it can be read back. */
     @Since(NEXT)
+    @JsonTypeName("rested")
     record Invented() implements Change {
         @Override
         public Verdict decide(TableState state) {

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
@@ -307,8 +308,10 @@ final class TakeoverPolicy {
         if (sequencer.state().header().level() < FeatureLevel.LEAST) {
             scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.LEAST), Duration.ZERO));
         }
+        NewDeletes newDeletes = new NewDeletes(host.node());
         leadership = Leadership.begin(
-                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended())),
+                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended()), newDeletes::readBack),
+ newDeletes,
                 timeline,
                 host.writes(),
                 host.imports(),

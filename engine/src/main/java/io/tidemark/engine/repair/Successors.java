@@ -1,0 +1,98 @@
+package io.tidemark.engine.repair;
+
+import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tidemark.engine.job.ReadFaults;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.engine.job.Groups;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.timeline.state.TableState;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.store.Twins;
+import io.tidemark.engine.cleanup.Cleanup;
+import io.tidemark.engine.job.Term;
+/** Keeps what recorded deletes until the objects that record them now have been read. */
+public final class Successors {
+    private static final Logger LOG = LoggerFactory.getLogger(Successors.class);
+    private static final int OBJECTS_PER_STEP = 256;
+    private static final int PARALLEL_OBJECTS = 8;
+
+    private final Term term;
+    private final NewDeletes newDeletes;
+    private final Set<String> proven = ConcurrentHashMap.newKeySet();
+
+    public Successors(Term term, NewDeletes newDeletes) {
+        this.term = term;
+        this.newDeletes = newDeletes;
+    }
+
+    /** Hands on the other garbage first, which need not wait for the proof. A followed table's source still has its deletes. */
+    public void sweep(Cleanup.Doomed doomed, Consumer<Cleanup.Doomed> sweep) {
+        Set<String> twinned = doomed.locations().stream()
+                .filter(location -> Twins.isOne(location) && term.state().following() == null)
+                .collect(Collectors.toSet());
+        Predicate<String> recordedDeletes = location -> twinned.contains(location) || twinned.contains(Twins.of(location));
+        List<String> forerunners = doomed.locations().stream().filter(recordedDeletes).toList();
+        doomed.locations().forEach(newDeletes::release);
+        sweep.accept(new Cleanup.Doomed(doomed.instant(), doomed.locations().stream().filter(recordedDeletes.negate()).toList()));
+        if (!forerunners.isEmpty()
+                && areSound(forerunners.stream().mapToLong(this::basisOf).min().orElseThrow(), doomed.instant())) {
+            sweep.accept(new Cleanup.Doomed(doomed.instant(), forerunners));
+        }
+    }
+
+    /** The instant on which its writer began. No successor began earlier. */
+    private long basisOf(String location) {
+        TablePaths paths = term.state().paths();
+        return paths.pinOf(location).orElseGet(() -> paths.uploadOf(location).map(UploadName::basis).orElse(0L));
+    }
+
+    private boolean areSound(long firstPin, long lastPin) {
+        TableState state = term.state();
+        Set<String> named = NamedObjects.twinned(state).collect(Collectors.toCollection(TreeSet::new));
+        proven.retainAll(named);
+        List<String> unproven = named.stream()
+                .filter(location -> !proven.contains(location)
+                        && state.paths().pinOf(location).stream().anyMatch(pin -> firstPin <= pin && pin <= lastPin))
+                .toList();
+        return Groups.ofSize(unproven, OBJECTS_PER_STEP).stream().allMatch(step -> {
+            Map<String, ReadLiveness> reads = new LivenessObjects(state).reads(FileQuery.withVectorIn(Set.copyOf(step)));
+            reads.keySet().retainAll(Set.copyOf(step));
+            return !term.scheduler()
+                    .map(List.copyOf(reads.entrySet()), PARALLEL_OBJECTS, read -> isSound(state, read.getKey(), read.getValue()))
+                    .contains(false);
+        });
+    }
+
+    private boolean isSound(TableState state, String location, ReadLiveness read) {
+        Supplier<Optional<DamagedObjectException>> look = () -> term.readFaults()
+                .damageIn(state, location, Set.of(location), ReadFaults.Patience.OF_UPKEEP, () -> read.run(term.node()))
+                // One that has been replaced in its turn was read for that, and another round may have deleted it.
+                .filter(_ -> NamedObjects.twinned(term.confirmedState()).anyMatch(location::equals));
+        Optional<DamagedObjectException> damage = look.get();
+        if (damage.isPresent() && newDeletes.bytesOf(location).orElse(null) instanceof byte[] bytes) {
+            Twins.put(term.node().store(), location, bytes);
+            LOG.warn("{} and its twin were missing or damaged, and have been written again", location);
+            damage = look.get();
+        }
+        if (damage.isPresent()) {
+            LOG.warn("Table {} keeps its earlier records of deletes. Run `tidemark repair`. {}", state.name(), damage.get().getMessage());
+            return false;
+        }
+        proven.add(location);
+        newDeletes.release(location);
+        return true;
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidemark.simulation.reports;
+
+import java.util.Map;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.List;
+import java.time.Duration;
+import java.io.IOException;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.store.Twins;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.Settings;
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Nothing is deleted until what replaces it is proved. */
+class SuccessorsTest {
+    private static final Duration FOR_GOOD = Duration.ofDays(1);
+    private static final Settings SETTINGS =
+            Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "settle_millis", "86400000", "file_rows", "1"));
+
+    /** The step by which a delete leaves one object for the next. */
+    enum Step {
+        SETTLING(".deaths"),
+        FOLDING(".vectors");
+
+        final String output;
+
+        Step(String output) {
+            this.output = output;
+        }
+
+        void take(Story story) {
+            story.client.execute(this == SETTLING ? new Settle(story.state().instant(), true) : new Compact(false));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRecordOfDeletesThatRotsInBothCopiesIsWrittenAgainBeforeItsForerunnerGoes(Step step) {
+        before(step, (story, forerunner) -> {
+            step.take(story);
+            copiesOfOutputs(step, story).forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
+
+            story.client.execute(new Clean(0L, false));
+
+            assertThat(story.cluster.stores(forerunner)).isFalse();
+            restartAll(story);
+            assertThat(story.equalTo("id", 1)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsForerunnerStaysWhileNoServerHasItsBytes(Step step) {
+        before(step, (story, forerunner) -> {
+            step.take(story);
+            copiesOfOutputs(step, story).forEach(copy -> story.cluster.faults().spoil(copy, 0, FOR_GOOD));
+            restartAll(story);
+
+            story.client.execute(new Clean(0L, false));
+            story.client.process().sleep(Duration.ofMinutes(5));
+            assertThat(story.cluster.stores(forerunner)).isTrue();
+
+            story.cluster.faults().heal();
+            story.client.execute(new Clean(0L, false));
+            assertThat(story.cluster.stores(forerunner)).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneThatIsRottenFromTheStartIsNeverRecorded(Step step) {
+        before(step, (story, _) -> {
+            Hold put = story.hold(Story.workerStores(step.output));
+            CompletableFuture<?> taken = story.client.process().fork(() -> Client.succeeds(() -> step.take(story)));
+            String rotten = put.awaitCaught(story.client.process()).subject();
+            List.of(rotten, Twins.of(rotten)).forEach(copy -> story.cluster.faults().spoil(copy, 0, FOR_GOOD));
+            put.release();
+            story.outcomeOf(taken);
+
+            assertThat(NamedObjects.twinned(story.state())).doesNotContain(rotten);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAFullStoreIsSweptWithNoCheckpoint(boolean full) {
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, Settings.DEFAULT, story -> {
+            String input = story.fileOf(story.write(row(1, "a")));
+            story.write(row(2, "b"));
+            IOException cause = new IOException(full ? "No space left on device" : "Not a directory");
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.writes() && call.subject().contains("/checkpoints/"),
+                            _ -> ErrorCode.UNAVAILABLE.error("Cannot write", cause),
+                            FOR_GOOD);
+            story.compact();
+
+            assertThatThrownBy(story::cleanAll).isInstanceOf(TidemarkException.class);
+            story.client.process().sleep(Duration.ofMinutes(3));
+
+            assertThat(story.cluster.stores(input)).isEqualTo(!full);
+        });
+    }
+
+    private static Stream<String> copiesOfOutputs(Step step, Story story) {
+        return NamedObjects.twinned(story.state())
+                .filter(location -> location.endsWith(step.output))
+                .flatMap(location -> Stream.of(location, Twins.of(location)));
+    }
+
+    private static void restartAll(Story story) {
+        story.cluster.machines().forEach(Machine::crash);
+        story.cluster.machines().forEach(Machine::restart);
+        story.await("the table", () -> Client.succeeds(story.client::table));
+    }
+
+    /** The script gets an object that the step will replace. */
+    private static void before(Step step, BiConsumer<Story, String> script) {
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, SETTINGS, story -> {
+            story.write(IntStream.range(0, 100).mapToObj(id -> row(id, "tag")).toArray(Object[][]::new));
+            story.build(Layout.SORTED, "id");
+            story.delete(1);
+            if (step == Step.FOLDING) {
+                step.take(story);
+                story.delete(2);
+            }
+            script.accept(story, NamedObjects.twinned(story.state()).findFirst().orElseThrow());
+        });
+    }
+}
