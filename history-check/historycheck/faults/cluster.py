@@ -158,6 +158,8 @@ class Cluster:
         host = self.network.add_host() if self.network else _LOOPBACK
         url, disk, log = f"http://{host}:{port}", self._folder / name, self._folder / f"{name}.log"
         node = Node(name, host, url, url, disk / "node", log, [], dict(self._environment))
+        # Reads trust a panel only if it spans machines.
+        node.environment["TIDEMARK_MACHINE"] = name
         if self.network:
             node.disk = self._disk(disk)
             # "ip netns exec" would copy the mounts, and the copies would keep other nodes' disks busy.

@@ -25,6 +25,11 @@ public interface Scheduler {
     /** Monotonic time, for durations. */
     long nanoTime();
 
+    /** The same for all processes whose clocks stop together when a machine is suspended. Empty if it is not known. */
+    default String machine() {
+        return "";
+    }
+
     /** Safe to share between threads. */
     RandomGenerator random();
 

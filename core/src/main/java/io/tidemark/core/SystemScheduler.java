@@ -88,7 +88,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
-    public long nanoTime() {
+    public String machine() {
+        return ThisMachine.NAME;
+    }
+
+    @Override public long nanoTime() {
         return System.nanoTime();
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import java.nio.file.Path;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;
@@ -237,14 +238,15 @@ public final class Node implements AutoCloseable {
             Roster roster = options.levels.roster(scheduler, nodeHeader);
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
-            Supplier<Era> joining = () -> options.dir instanceof Path dir
+            Path notesDir = options.notesDir();
+            Supplier<Era> joining = () -> notesDir instanceof Path dir
                     ? new Eras(cluster, scheduler).join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
                     : new Eras(cluster, scheduler).join();
             Era era = storeWait.retrying(joining, joining);
             if (era.firstInstant() > 0) {
                 storeWait.until(heartbeats::allowSkips);
             }
-            SlotNotes notes = options.dir == null ? SlotNotes.NONE : new FolderSlotNotes(options.dir, era, scheduler);
+            SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
             Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.

@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Settings;
@@ -149,6 +151,19 @@ public final class NodeOptions {
                 logStore == null ? null : StoreConfig.address(logStore),
                 addresses(dataStores),
                 addresses(uploadStores));
+    }
+
+    /** Where a server keeps what it must remember through a restart. Null if it has neither a folder nor a port of its own. */
+    @Nullable
+    Path notesDir() {
+        if (dir != null || address().getPort() == 0) {
+            return dir;
+        }
+        String state = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
+        Path base = state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(state);
+        String ofStore = UUID.nameUUIDFromBytes(storeConfig().main().toString().getBytes(StandardCharsets.UTF_8)).toString();
+        // A user with no home, as in some containers, has the home "?".
+        return (base.isAbsolute() ? base : Path.of(System.getProperty("java.io.tmpdir"))).resolve("tidemark", address().getPort() + "-" + ofStore);
     }
 
     List<URI> allowed() {

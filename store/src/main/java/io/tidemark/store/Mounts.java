@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.ThisMachine;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -11,7 +12,7 @@ import java.nio.file.Path;
  * @param bootId differs between machines, also between clones of one disk, and is the same in one machine's containers
  */
 record Mounts(Path bootId) {
-    static final Mounts OF_THIS_MACHINE = new Mounts(Path.of("/proc/sys/kernel/random/boot_id"));
+    static final Mounts OF_THIS_MACHINE = new Mounts(ThisMachine.BOOT_ID);
 
     /** Tells a folder from a snapshot of its disk, whose files have the same inodes and times. It changes with a reboot. */
     String diskOf(URI address) {
@@ -26,10 +27,6 @@ record Mounts(Path bootId) {
     }
 
     private String machine() {
-        try {
-            return Files.readString(bootId).strip();
-        } catch (IOException absent) {
-            return "";
-        }
+        return ThisMachine.idIn(bootId);
     }
 }

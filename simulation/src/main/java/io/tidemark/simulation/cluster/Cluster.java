@@ -52,6 +52,7 @@ public final class Cluster {
     private final List<Machine> servers = new ArrayList<>();
     private final List<Machine> workers = new ArrayList<>();
     private double shareWithNoCache = 0.3;
+    private boolean oneMachine;
     private @Nullable FurtherStores stores;
 
     public Cluster(World world, Schema schema, Retention retention, Settings settings) {
@@ -79,6 +80,11 @@ public final class Cluster {
     public void makeNodesQuick() {
         shareWithNoCache = 0;
         network.setMeanLatency(Duration.ofMillis(1));
+    }
+
+    /** Before the run. Otherwise each node has its own. */
+    public void putOnOneMachine() {
+        oneMachine = true;
     }
 
     /** Before the run. */
@@ -164,7 +170,9 @@ public final class Cluster {
     }
 
     SimulatedProcess newProcess(String name) {
-        return new SimulatedProcess(world, faults, name);
+        SimulatedProcess process = new SimulatedProcess(world, faults, name);
+        process.setMachine(oneMachine ? "shared" : name);
+        return process;
     }
 
     ObjectStore storeOf(SimulatedProcess process) {

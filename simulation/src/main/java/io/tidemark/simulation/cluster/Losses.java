@@ -1,5 +1,7 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.timeline.log.Witness;
+import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
@@ -64,6 +66,7 @@ public final class Losses {
             return;
         }
         slots.subList(slots.indexOf(earlier.getLast()), slots.size()).forEach(cluster.oracle()::sabotage);
+        cluster.oracle().sabotage(Witness.folderOf(table.id()) + earlier.getLast().replaceFirst(".*/", "copies/"));
         cluster.servers().forEach(Machine::restart);
         expectDamage("A log without its newest slots", earlier.getLast(), client::table);
     }
@@ -71,6 +74,9 @@ public final class Losses {
     private void loseCatalogEntry() {
         String entry = Catalog.locationOf(table.name(), 0);
         cluster.oracle().sabotage(entry);
+        if (cluster.world().dice().nextBoolean()) {
+            cluster.oracle().sabotage(new LiveNames.Entry(table.name(), table.id()).location());
+        }
         expectDamage(
                 "A name whose entry was lost",
                 entry,

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -161,8 +162,14 @@ final class Setbacks {
     private void loseSlotAndWitnesses() {
         run();
         loseNewestSlot();
-        objects.delete(locationsIn(Witness.folderOf(header.id())));
-        objects.delete(locationsIn(TableLog.folderOf(header.id()) + "witness/"));
+        List<String> witnesses = List.of(Witness.folderOf(header.id()), TableLog.folderOf(header.id()) + "witness/");
+        if (dice.chance(0.3)) {
+            witnesses.forEach(folder -> objects.delete(locationsIn(folder)));
+            expectDamage("A log with no witness", timeline(SlotNotes.NONE));
+            return;
+        }
+        // Only a server's note can tell of the loss while the older entries stay.
+        witnesses.forEach(folder -> objects.delete(locationsIn(folder).stream().limit(1).toList()));
         if (dice.nextBoolean()) {
             record(timeline(SlotNotes.NONE), 0);
         }
@@ -199,7 +206,7 @@ final class Setbacks {
     }
 
     private Timeline timeline(SlotNotes notes) {
-        return new Timeline(new TableLog(store, header.id(), Integer.MAX_VALUE, notes), scheduler);
+        return new Timeline(new TableLog(store, header.id(), Integer.MAX_VALUE, new LogMemory(0, notes)), scheduler);
     }
 
     private SlotNotes notesOf(Era era) {

@@ -16,8 +16,18 @@ final class LossMutations {
                     "witness-read",
                     "A log that ends before its witness is damaged",
                     "Ignore the witness",
-                    new Edit("LossCheck", "witness.highest()", "0"),
+                    new Edit("LossCheck", "reachAtLeast(highest);", ""),
                     new Edit("LossCheck", "log.nearWitness().has(slot)", "false")),
+            new Mutation(
+                    "witness-missed",
+                    "A log whose witness is gone is damaged",
+                    "Take it for one that never had any",
+                    new Edit("LossCheck", "missedWitness = true;", "")),
+            new Mutation(
+                    "witness-first",
+                    "A log has a witness before its second slot",
+                    "Leave that to the slot's own",
+                    new Edit("SlotWriter", "log.nearWitness().note(stored.slot());", "")),
             new Mutation(
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",
@@ -79,6 +89,11 @@ final class LossMutations {
                     "After a gap, the sequencer checks that the log had not reached its slot",
                     "Take a free slot for the log's end",
                     NO_LOOK_BEHIND_THE_SLOT),
+            new Mutation(
+                    "name-witnessed",
+                    "A table's name has a witness outside the catalog",
+                    "Write none",
+                    new Edit("LiveNames", "store.putIfAbsent(entry.witness(), EMPTY);", "")),
             new Mutation(
                     "lost-catalog-entry",
                     "A name is not given away while a live table is listed under it",

@@ -47,6 +47,7 @@ public final class SimulatedProcess implements Scheduler {
     private long lostNanos;
     private long wallLagNanos;
     private int pauses;
+    private String machine = "";
     private int threads;
     private boolean alive = true;
 
@@ -90,6 +91,15 @@ public final class SimulatedProcess implements Scheduler {
             frozen.forEach(this::wake);
             frozen.clear();
         }
+    }
+
+    public void setMachine(String chosen) {
+        machine = chosen;
+    }
+
+    @Override
+    public String machine() {
+        return machine;
     }
 
     public boolean paused() {

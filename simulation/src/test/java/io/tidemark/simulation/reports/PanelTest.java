@@ -1,5 +1,6 @@
 package io.tidemark.simulation.reports;
 
+import io.tidemark.simulation.cluster.Cluster;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -127,7 +128,44 @@ class PanelTest {
     }
 
     @Test
-    void aNewPanelDoesNotVouchForWhatCameBeforeIt() {
+    void aPanelOnOneMachineVouchesForNothing() {
+        tell(1, Cluster::putOnOneMachine, story -> {
+            Machine old = story.cluster.sequencer();
+            List<Machine> suspended = story.cluster.machines();
+            suspended.forEach(node -> {
+                node.process().stopClocksFor(FAULT, FOR_GOOD);
+                node.process().pauseFor(FAULT);
+            });
+            // Or else they might learn of it from the store before the read comes.
+            story.cluster.faults().refuse(
+                    call -> suspended.stream().anyMatch(node -> node.name().equals(call.from())),
+                    _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                    FAULT.plusSeconds(1));
+            Machine newcomer = story.cluster.addServer();
+            suspended.forEach(node -> cut(story, node.name(), newcomer.name()));
+            writeThrough(story, newcomer);
+            story.await("a read", () -> Client.succeeds(() -> tagsOn(story, old, ReadOptions.LATEST)));
+        });
+    }
+
+    @Test
+    void aNewcomerOutwaitsAPanelWhoseRecordIsLostWithItsWitness() {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            List<Machine> seated = story.cluster.machines();
+            Hold look = story.hold(call -> call.from().equals("server-1") && call.subject().contains("@panel"));
+            Machine newcomer = story.cluster.addServer();
+            seated.forEach(node -> cut(story, node.name(), newcomer.name()));
+            story.reach(look);
+            story.cluster.harmFirstIn("catalog/@panel/", true);
+            story.cluster.harmFirstIn("catalog/@panel/", true);
+            look.release();
+            writeThrough(story, newcomer);
+            assertThat(tagsOn(story, old, ReadOptions.LATEST)).containsExactly("new");
+        });
+    }
+
+    @Test void aNewPanelDoesNotVouchForWhatCameBeforeIt() {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
             old.process().pauseFor(FAULT);
@@ -339,7 +377,28 @@ class PanelTest {
     }
 
     @Test
-    void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
+    void aPastOutageIsForgotten() {
+        tell(1, story -> {
+            Machine old = story.cluster.sequencer();
+            List<Machine> seated = story.cluster.machines();
+            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
+            Duration outage = Duration.ofSeconds(4);
+            story.cluster.faults().refuse(_ -> true, _ -> ErrorCode.UNAVAILABLE.error("Away"), outage);
+            story.client.process().sleep(outage.dividedBy(2));
+            assertThat(tagsOn(story, old, known)).containsExactly("old");
+            // The leases lapse while nobody reads.
+            story.client.process().sleep(Duration.ofMinutes(1));
+
+            Machine newcomer = story.cluster.addServer();
+            seated.forEach(node -> cut(story, node.name(), newcomer.name()));
+            writeThrough(story, newcomer);
+            story.client.execute(new DropTable());
+
+            assertThatThrownBy(() -> tagsOn(story, old, known)).isInstanceOf(TidemarkException.class);
+        });
+    }
+
+    @Test void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
         tell(2, story -> {
             story.cluster.machines().stream()
                     .filter(node -> node.name().startsWith("worker"))
@@ -355,10 +414,16 @@ class PanelTest {
         });
     }
 
-    /** Each server has looked the row up under the final panel. */
     private static void tell(int servers, Consumer<Story> script) {
+        tell(servers, _ -> {}, script);
+    }
+
+    /** Each server has looked the row up under the final panel. */
+    private static void tell(int servers, Consumer<Cluster> setUp, Consumer<Story> script) {
         for (int seed = 1; seed <= 3; seed++) {
-            Story.tellOfQuickNodes(seed, servers, story -> {
+            Cluster cluster = Story.ofQuickNodes(seed, Story.TAGGED);
+            setUp.accept(cluster);
+            Story.tell(cluster, servers, story -> {
                 story.write(row(1, "old"));
                 story.client.execute(new CreateIndex(
                         new IndexPlanned("plan", "id", List.of("id"), Layout.SORTED, 0, List.of("tag"))));

@@ -79,9 +79,13 @@ final class Story {
     }
 
     static void tellOfQuickNodes(long seed, int servers, Schema schema, Consumer<Story> script) {
+        tell(ofQuickNodes(seed, schema), servers, script);
+    }
+
+    static Cluster ofQuickNodes(long seed, Schema schema) {
         Cluster cluster = new Cluster(new World(seed, null), schema, Retention.DEFAULT, NO_BACKGROUND_UPKEEP);
         cluster.makeNodesQuick();
-        tell(cluster, servers, script);
+        return cluster;
     }
 
     static void tell(Cluster cluster, int servers, Consumer<Story> script) {

@@ -1,11 +1,22 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 
-/** The first record of every log. */
-public record TableCreated(TableHeader header) implements Change {
+/**
+ * The first record of every log.
+ *
+ * @param firstInstant above every instant of the name's earlier tables, or 0 to begin at 1
+ */
+public record TableCreated(TableHeader header, @Since(TableCreated.SUCCESSION_LEVEL) long firstInstant) implements Change {
+    /** Once a table is at this level, its name and one of its instants never mean another table. */
+    public static final int SUCCESSION_LEVEL = 5;
+
+    public TableCreated(TableHeader header) {
+        this(header, 0);
+    }
     @Override
     public Verdict decide(TableState state) {
         return Verdict.recordIf(state.instant() == 0, state);
@@ -14,6 +25,10 @@ public record TableCreated(TableHeader header) implements Change {
     @Override
     public void apply(Draft draft) {
         draft.header = header;
+        if (firstInstant > 0) {
+            draft.skipTo(firstInstant);
+            draft.horizon = firstInstant;
+        }
         draft.note(Event.Kind.CREATE, header.name());
     }
 }

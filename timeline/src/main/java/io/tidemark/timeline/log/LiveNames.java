@@ -7,15 +7,21 @@ import java.util.List;
 /**
  * The names of the tables that exist, as {@code catalog/@tables/NAME@TABLE}, so that a listing opens no table and meets no
  * dropped one. The {@link Catalog} and a table's log decide what a name means, but this shows if the catalog has lost an entry.
+ * So does {@code witness/@names/NAME/TABLE}, even if the whole catalog is lost.
  */
 public final class LiveNames {
     private static final String FOLDER = "catalog/@tables/";
+    private static final String WITNESSES = Witness.folderOf("@names");
     private static final String COMPLETE = "catalog/@complete/tables";
     private static final byte[] EMPTY = new Envelope("TMLN", 1).seal(new byte[0]);
 
     public record Entry(String name, String tableId) {
         public String location() {
             return LiveNames.location(name, tableId);
+        }
+
+        public String witness() {
+            return WITNESSES + name + "/" + tableId;
         }
     }
 
@@ -43,10 +49,31 @@ public final class LiveNames {
 
     public void add(String name, String tableId) {
         store.putIfAbsent(location(name, tableId), EMPTY);
+        witness(new Entry(name, tableId));
+    }
+
+    public void witness(Entry entry) {
+        store.putIfAbsent(entry.witness(), EMPTY);
+    }
+
+    public List<Entry> witnessed() {
+        return witnessedIn(WITNESSES);
+    }
+
+    public List<Entry> witnessed(String name) {
+        return witnessedIn(WITNESSES + name + "/");
+    }
+
+    private List<Entry> witnessedIn(String folder) {
+        return store.list(folder, Integer.MAX_VALUE).stream()
+                .map(object -> object.location().substring(WITNESSES.length()).split("/", 2))
+                .filter(words -> words.length == 2)
+                .map(words -> new Entry(words[0], words[1]))
+                .toList();
     }
 
     public void remove(String name, String tableId) {
-        store.delete(List.of(location(name, tableId)));
+        store.delete(List.of(location(name, tableId), new Entry(name, tableId).witness()));
     }
 
     /** False for a store of release 0.1.0, until its tables have been entered here and in the {@link WakeSchedule}. */

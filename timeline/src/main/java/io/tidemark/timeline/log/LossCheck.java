@@ -41,6 +41,7 @@ final class LossCheck {
     private volatile @Nullable Note recalled;
     private volatile OptionalLong lostInstant = OptionalLong.empty();
     private volatile boolean hasWitness;
+    private volatile boolean missedWitness;
     private volatile CompletableFuture<?> overdueListing = CompletableFuture.completedFuture(true);
     private volatile @Nullable Long endSeenNanos;
     private volatile @Nullable Long listedNanos;
@@ -177,6 +178,19 @@ final class LossCheck {
                             + log.witnesses().stream().map(Witness::folder).collect(Collectors.joining(" and "))
                             + ", and run `tidemark restored` on the store");
         }
+        if (missedWitness && log.mustHaveAWitness(end)) {
+            if (log.witnesses().stream().allMatch(witness -> witness.highest() == 0)) {
+                throw new DamagedObjectException(
+                        log.witness().folder(),
+                        "it is missing, so commits after slot " + end.slot()
+                                + " may be lost too. Restore it. To do without them, stop every node and run `tidemark restored` on the store");
+            }
+            missedWitness = false;
+        }
+    }
+
+    boolean hasWitness() {
+        return hasWitness && !missedWitness;
     }
 
     /** For a sequencer that has not written this slot's witness. If the log had come so far, the slot is not its own. */
@@ -204,6 +218,8 @@ final class LossCheck {
         reachAtLeast(highest);
         if (highest > 0) {
             hasWitness = true;
+        } else {
+            missedWitness = true;
         }
     }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
  * beside the slot itself. A server that would depose it first claims that name, and a claim is never deleted.
  *
  * <p>So a sequencer whose copy wins has not been deposed, whatever was trimmed, and no other batch can get that slot. The
- * copy stands in for a slot that is late, and stays until the trim. See journal/decisions/a-commit-in-two-round-trips.md.
+ * copy stands in for a slot that is late or lost, and stays until the trim. See journal/decisions/a-commit-in-two-round-trips.md.
  */
 public final class SlotCopies {
 

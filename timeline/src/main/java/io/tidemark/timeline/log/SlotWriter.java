@@ -33,6 +33,7 @@ final class SlotWriter {
     private final List<WitnessWriter> witnesses;
     private volatile OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile @Nullable Look look;
+    private boolean witnessed;
     private CompletableFuture<Boolean> lastCopy = CompletableFuture.completedFuture(true);
 
     SlotWriter(Timeline timeline, Scheduler scheduler, CompletableFuture<?> ended) {
@@ -73,6 +74,9 @@ final class SlotWriter {
         if (looks && !mayTry(before)) {
             return false;
         }
+        if (Witness.precedes(next) && !haveWitness(before)) {
+            return false;
+        }
         boolean copies = !looks && copiesAfter(before) && copiesAfter(next) && lastCopy.isDone();
         if (copies) {
             lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
@@ -99,6 +103,14 @@ final class SlotWriter {
         }
         lastPutNanos = OptionalLong.of(putNanos);
         return true;
+    }
+
+    private boolean haveWitness(Head stored) {
+        witnessed = witnessed || timeline.hasWitness() || promptly(() -> {
+            log.nearWitness().note(stored.slot());
+            return Optional.of(true);
+        });
+        return witnessed;
     }
 
     /** Where a request takes microseconds, the checks after the put cost less than a copy does. */

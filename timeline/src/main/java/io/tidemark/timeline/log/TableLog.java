@@ -71,6 +71,7 @@ public final class TableLog {
     private final Witness nearWitness;
     private final String tableId;
     private final SlotNotes notes;
+    private final long firstInstantOfEra;
     private final PageStore pages;
 
     public TableLog(ObjectStore store, String tableId) {
@@ -79,12 +80,13 @@ public final class TableLog {
 
     /** @param readableLevel the highest feature level that this node understands */
     public TableLog(ObjectStore store, String tableId, int readableLevel) {
-        this(store, tableId, readableLevel, SlotNotes.NONE);
+        this(store, tableId, readableLevel, LogMemory.NONE);
     }
 
-    public TableLog(ObjectStore store, String tableId, int readableLevel, SlotNotes notes) {
+    public TableLog(ObjectStore store, String tableId, int readableLevel, LogMemory memory) {
         this.tableId = tableId;
-        this.notes = notes;
+        this.notes = memory.notes();
+        this.firstInstantOfEra = memory.firstInstant();
         this.store = store;
         this.readableLevel = readableLevel;
         this.slots = folderOf(tableId) + "slots/";
@@ -102,7 +104,11 @@ public final class TableLog {
 
     /** Writes the first slot of a table that nobody else knows of yet. */
     public Head create(TableHeader header, long timeMillis) {
-        Change created = new TableCreated(header);
+        return create(new TableCreated(header), timeMillis);
+    }
+
+    public Head create(TableCreated created, long timeMillis) {
+        TableHeader header = created.header();
         String caller = Author.current();
         Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
         FeatureLevel.checkAllows(header.level(), created);
@@ -295,6 +301,11 @@ public final class TableLog {
         return nearWitness;
     }
 
+    /** A restore excuses it until the table's next fence. */
+    boolean mustHaveAWitness(Head head) {
+        return Witness.precedes(head) && head.state().instant() >= firstInstantOfEra;
+    }
+
     SlotCopies copies() {
         return nearWitness.copies();
     }
@@ -338,15 +349,11 @@ public final class TableLog {
         return store.putIfAbsent(slot(slot), batch);
     }
 
+    /** A copy stands in for a slot that is late, lost or rotten. */
     Optional<byte[]> read(long slot) {
-        return stored(slot).or(() -> slot <= reached.get() ? fromItsCopy(slot) : Optional.empty());
-    }
-
-    /** A copy stands in only while its slot may still be on its way. One that is known to have been stored is lost. */
-    private Optional<byte[]> fromItsCopy(long slot) {
-        return copies().read(slot)
-                .filter(_ -> !copies().has(slot + 1) && nearWitness.highest() < slot)
-                .or(() -> stored(slot));
+        Optional<byte[]> stored = stored(slot);
+        boolean needsCopy = stored.map(bytes -> !Envelope.isIntact(bytes)).orElseGet(() -> slot <= reached.get());
+        return needsCopy ? copies().read(slot).filter(Envelope::isIntact).or(() -> stored(slot)) : stored;
     }
 
     /** For a successor, since the last sequencer may have stored only the copy. */

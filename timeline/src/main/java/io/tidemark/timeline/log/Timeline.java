@@ -192,6 +192,10 @@ public final class Timeline {
         return loaded() ? OptionalLong.empty() : losses.lostInstant();
     }
 
+    boolean hasWitness() {
+        return losses.hasWitness();
+    }
+
     boolean hadReached(long slot) {
         return losses.hadReached(slot);
     }

@@ -13,6 +13,7 @@ public final class Witness {
     /** In the main store, so that it also outlives a log store that goes back. */
     private static final String FOLDER = "witness/";
 
+    private static final int CERTAIN_FROM_LEVEL = 5;
     private static final byte[] EMPTY = new Envelope("TMWT", 1).seal(new byte[0]);
 
     private final ObjectStore store;
@@ -33,6 +34,11 @@ public final class Witness {
 
     public static String folderOf(String series) {
         return FOLDER + series + "/";
+    }
+
+    /** Whether this slot is stored only once its log's witness has an entry, so that having none is a loss too. */
+    static boolean precedes(Head head) {
+        return head.slot() > 1 && head.state().header().level() >= CERTAIN_FROM_LEVEL && !head.state().header().dropped();
     }
 
     String folder() {

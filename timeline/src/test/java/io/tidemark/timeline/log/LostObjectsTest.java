@@ -1,5 +1,7 @@
 package io.tidemark.timeline.log;
 
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.timeline.change.LevelRaised;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,8 +104,38 @@ class LostObjectsTest {
         assertThat(record(lead(store), "b")).isEqualTo(4);
     }
 
-    @Test
-    void aReaderThatWasAwayMissesSlotsThatItNeverSaw() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyStandsInForASlotThatIsLostOrRotten(boolean rotten) {
+        Sequencer sequencer = lead(store);
+        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.NEWEST), Duration.ZERO));
+        record(sequencer, "a");
+        long latest = record(sequencer, "b");
+        store.delete(List.of(slot(4)));
+        if (rotten) {
+            store.put(slot(4), new byte[99]);
+        }
+
+        assertThat(follower(store).fresh().state().instant()).isEqualTo(latest);
+        assertThat(record(lead(store), "c")).isGreaterThan(latest);
+    }
+
+    @Test void aWitnessThatIsGoneShowsALossToo() {
+        Sequencer sequencer = lead(store);
+        scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.NEWEST), Duration.ZERO));
+        Timeline paused = follower(store);
+        paused.fresh();
+        record(sequencer, "a");
+        store.delete(List.of(slot(4)));
+        lose(WITNESS);
+        pause();
+
+        assertMisses(WITNESS, follower(store)::fresh);
+        assertMisses(WITNESS, paused::fresh);
+        assertMisses(WITNESS, paused::freshAndWhole);
+    }
+
+    @Test void aReaderThatWasAwayMissesSlotsThatItNeverSaw() {
         Sequencer sequencer = lead(store);
         Timeline paused = follower(store);
         paused.fresh();

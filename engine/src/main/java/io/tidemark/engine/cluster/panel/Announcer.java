@@ -1,5 +1,9 @@
 package io.tidemark.engine.cluster.panel;
 
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.Collections;
+import java.time.Duration;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Message;
 import java.util.List;
@@ -13,13 +17,18 @@ final class Announcer {
     /** A clock that jumps ahead cuts one step short, and one is to spare. */
     private static final int STEPS_PER_LEASE = 5;
 
+    private static final int PARALLEL_CALLS = 64;
+
     private final PanelRecords records;
     private final PanelCalls calls;
     private final Scheduler scheduler;
+    private final Supplier<List<String>> servers;
     private long awaitedGeneration;
     private CompletableFuture<Boolean> forerunnerEnded = new CompletableFuture<>();
 
-    Announcer(PanelRecords records, PanelCalls calls, Scheduler scheduler) {
+    /** @param servers those that may have a seat in a panel of which this process has never heard */
+    Announcer(PanelRecords records, PanelCalls calls, Scheduler scheduler, Supplier<List<String>> servers) {
+        this.servers = servers;
         this.records = records;
         this.calls = calls;
         this.scheduler = scheduler;
@@ -32,6 +41,19 @@ final class Announcer {
             panel = dissolve(panel);
         }
         awaitForerunner(panel);
+        outlastLostPanel(new Message.Announce(tableId, slot));
+    }
+
+    /** A panel whose record was lost just before this process looked has its leases still. One of its seats is a server's. */
+    private void outlastLostPanel(Message.Announce news) {
+        Duration longest = SeatLease.LENGTH.plus(SeatLease.LENGTH.dividedBy(STEPS_PER_LEASE));
+        if (records.watchedFor().compareTo(longest) >= 0) {
+            return;
+        }
+        List<String> urls = servers.get();
+        if (!scheduler.map(urls, PARALLEL_CALLS, url -> calls.send(url, news)).stream().allMatch(Optional::isPresent)) {
+            scheduler.sleep(Collections.max(List.of(Duration.ZERO, longest.minus(records.watchedFor()))));
+        }
     }
 
     /** Returns the latest panel. */

@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.panel;
 
+import io.tidemark.core.Moment;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
@@ -51,7 +53,8 @@ public final class LogEnd {
 
     private final AtomicInteger joined = new AtomicInteger();
     private volatile int lastShared;
-    private volatile boolean storeIsAway;
+    /** When a read last did without the store, unless that has answered since. */
+    private volatile @Nullable Moment missedStore;
 
     public LogEnd(
             PanelService service,
@@ -74,17 +77,17 @@ public final class LogEnd {
 
     /** A head with all that any server had acknowledged or shown when this call began. */
     public Head latest() {
-        return ask() == Word.LATEST ? timeline.known() : inStore(timeline::fresh);
+        return isVouchedFor() ? timeline.known() : inStore(timeline::fresh);
     }
 
     /** As {@link #latest}. If the store is slow to answer, the calling thread runs {@code meanwhile} as it waits. */
     public Head latest(Runnable meanwhile) {
-        return ask() == Word.LATEST ? timeline.known() : inStore(() -> timeline.fresh(meanwhile));
+        return isVouchedFor() ? timeline.known() : inStore(() -> timeline.fresh(meanwhile));
     }
 
     /**
      * As {@link #latest}, since the table may have been dropped or the instant expired. But while the store is away, it is
-     * enough that no node which could know of that does.
+     * enough that no node which could know of that does. No later table of the name has that instant.
      */
     public Head including(long instant) {
         Word word = ask();
@@ -92,26 +95,27 @@ public final class LogEnd {
         if (word == Word.LATEST) {
             return known;
         }
-        if (instant > known.state().instant() || (word == Word.NONE && !isAlone(known))) {
+        if (instant > known.state().instant() || known.state().header().level() < TableCreated.SUCCESSION_LEVEL || (word == Word.NONE && !isAlone(known))) {
             return inStore(timeline::fresh);
         }
+        boolean justMissed = missedStore instanceof Moment last && last.age(scheduler).compareTo(STORE_PATIENCE) < 0;
         CompletableFuture<Head> reading = storeReadings.next();
-        if (scheduler.awaitDone(reading, storeIsAway ? Duration.ZERO : STORE_PATIENCE)
+        if (scheduler.awaitDone(reading, justMissed ? Duration.ZERO : STORE_PATIENCE)
                 && !(reading.isCompletedExceptionally()
                         && reading.exceptionNow() instanceof TidemarkException failure
                         && failure.code() == ErrorCode.UNAVAILABLE)) {
             return scheduler.await(reading);
         }
         // A panel that has just thawed has seen the store by now, unless that is really away.
-        if (!storeIsAway && word != Word.NONE && ask() == Word.NONE) {
+        if (!justMissed && word != Word.NONE && ask() == Word.NONE) {
             return scheduler.await(reading);
         }
-        storeIsAway = !reading.isDone() || reading.isCompletedExceptionally();
+        missedStore = !reading.isDone() || reading.isCompletedExceptionally() ? Moment.now(scheduler) : null;
         return timeline.known();
     }
 
     public boolean storeIsAway() {
-        return storeIsAway;
+        return missedStore != null;
     }
 
     /** Catches up with an instant that the sequencer has published. */
@@ -135,8 +139,16 @@ public final class LogEnd {
         long generation = service.records.known().generation();
         Head end = reading.get();
         readSinceGeneration.accumulateAndGet(generation, Math::max);
-        storeIsAway = false;
+        missedStore = null;
         return end;
+    }
+
+    private boolean isVouchedFor() {
+        if (service.storeIsNear || service.records.known().spansMachines()) {
+            return ask() == Word.LATEST;
+        }
+        service.reviewSoon();
+        return false;
     }
 
     private Word ask() {
@@ -202,7 +214,7 @@ public final class LogEnd {
                 long leased = heard.values().stream()
                         .filter(one -> one.roll().leased())
                         .count();
-                return leased == panel.seats().size() ? Word.LATEST : Word.UNLEASED;
+                return leased == panel.seats().size() && panel.spansMachines() ? Word.LATEST : Word.UNLEASED;
             }
             // The sequencer is about to publish it. A reader of the store might find the next one so, and send others
             // there.

@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.panel;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
@@ -21,7 +23,7 @@ final class PanelRecords {
 
     private final ObjectStore store;
     private final Scheduler scheduler;
-    private volatile boolean listed;
+    private volatile @Nullable Long listedNanos;
     private volatile Panel known = Panel.NONE;
 
     PanelRecords(ObjectStore store, Scheduler scheduler) {
@@ -36,7 +38,7 @@ final class PanelRecords {
     /** One that was the latest at some time during the call. */
     Panel latest() {
         long generation = known.generation();
-        if (!listed) {
+        if (listedNanos == null) {
             for (ObjectInfo last : store.list(FOLDER, 1)) {
                 generation = Math.max(generation, generationAt(last.location()) - 1);
             }
@@ -47,8 +49,15 @@ final class PanelRecords {
             }
             learn(read(generation));
         }
-        listed = true;
+        if (listedNanos == null) {
+            listedNanos = scheduler.nanoTime();
+        }
         return known;
+    }
+
+    /** The time since this process first found the latest. */
+    Duration watchedFor() {
+        return listedNanos instanceof Long first ? scheduler.since(first) : Duration.ZERO;
     }
 
     boolean isReplaced(long generation) {

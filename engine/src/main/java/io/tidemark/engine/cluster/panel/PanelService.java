@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.panel;
 
+import java.util.List;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -39,7 +40,7 @@ public final class PanelService implements AutoCloseable {
         panelist = new Panelist(node);
         records = new PanelRecords(node.store(), scheduler);
         calls = new PanelCalls(node, url, panelist);
-        announcer = new Announcer(records, calls, scheduler);
+        announcer = new Announcer(records, calls, scheduler, storeIsNear ? List::of : directory::urls);
         seating = new Seating(records, calls, announcer, scheduler, neighbours);
     }
 

@@ -27,7 +27,7 @@ public final class Panelist implements AutoCloseable {
         scheduler = node.scheduler();
         lifetime = new Lifetime(scheduler);
         lease = new SeatLease(new PanelRecords(node.store(), scheduler), scheduler, lifetime, this::seal);
-        life = scheduler.uniqueName();
+        life = Panel.Seat.newLife(scheduler);
     }
 
     /** For a node that is no server. */
@@ -69,7 +69,7 @@ public final class Panelist implements AutoCloseable {
         // To forget is safe only as a restart is, under another name.
         if (announced.size() >= MOST_TABLES) {
             announced.clear();
-            life = scheduler.uniqueName();
+            life = Panel.Seat.newLife(scheduler);
         }
         announced.merge(news.tableId(), news.slot(), Math::max);
     }

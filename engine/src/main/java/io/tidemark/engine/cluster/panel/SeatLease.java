@@ -17,8 +17,7 @@ final class SeatLease {
     static final Duration LENGTH = Duration.ofMillis(1250);
     private static final Duration RENEWAL = Duration.ofMillis(400);
     private static final Duration KEPT_UNASKED = Duration.ofSeconds(45);
-    /** The record itself is read this seldom. If it was lost, another panel may have got its generation. */
-    private static final int RENEWALS_PER_READING = 16;
+    
 
     private record Checked(long generation, Moment at) {}
 
@@ -31,7 +30,7 @@ final class SeatLease {
     private volatile long askedNanos;
     private volatile Checked checked = new Checked(-1, new Moment(0, 0));
     private Panel read = Panel.NONE;
-    private long renewals;
+    
 
     SeatLease(PanelRecords records, Scheduler scheduler, Lifetime lifetime, LongConsumer onReplaced) {
         this.records = records;
@@ -69,12 +68,12 @@ final class SeatLease {
         }
     }
 
+    /** If its record was lost, a new server knows nothing of this panel, and another may have got its generation. */
     private boolean isStored(long generation) {
         if (read.generation() != generation) {
             read = records.read(generation);
             return !read.seats().isEmpty();
         }
-        return ++renewals % RENEWALS_PER_READING != 0
-                || records.read(generation).equals(read);
+        return  records.read(generation).equals(read);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.panel;
 
+import java.util.Comparator;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Message;
 import java.time.Duration;
@@ -99,7 +100,7 @@ final class Seating {
         return present.stream()
                 .filter(seat -> !seat.server())
                 .findFirst()
-                .or(() -> callRoll(panel, candidates()).keySet().stream().findFirst())
+                .or(() -> callRoll(panel, candidates()).keySet().stream().max(Comparator.comparing(seat -> Panel.spanMachines(List.of(servers.getFirst(), seat)))))
                 .map(second -> List.of(servers.getFirst(), second))
                 .orElse(List.of());
     }

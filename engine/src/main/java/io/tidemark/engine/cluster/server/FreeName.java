@@ -1,15 +1,20 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.Scheduler;
 
 /**
  * A table name that was seen to be free. Only one table can fill it, so a late request cannot fill it again.
  *
+ * @param firstInstant see {@link TableCreated}
  * @param idEnding how the new table's id ends, so that another copy of the request can tell that the table is its own
  */
-public record FreeName(int generation, String idEnding) {
-    public FreeName(int generation) {
-        this(generation, "");
+public record FreeName(int generation, long firstInstant, String idEnding) {
+    /** Every node reads the forerunner's level, even if this server has not heard so. */
+    TableCreated creation(TableHeader header) {
+        return new TableCreated(
+                firstInstant == 0 ? header : header.atLevel(Math.max(header.level(), TableCreated.SUCCESSION_LEVEL)), firstInstant);
     }
 
     /** Each copy gets its own, since one that fails may leave a half-made table. */

@@ -37,7 +37,7 @@ record Host(
     }
 
     TableLog logOf(String tableId) {
-        return new TableLog(node.store(), tableId, placement.membership().readableLevel(), memory.notes());
+        return new TableLog(node.store(), tableId, placement.membership().readableLevel(), memory);
     }
 
     /** Where a table's instants go on after a restore. Zero while some node could not read the skip. */

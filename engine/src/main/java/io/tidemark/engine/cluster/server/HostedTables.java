@@ -63,7 +63,10 @@ final class HostedTables {
     private Optional<HostedTable> findInCatalog(String name) {
         Optional<HostedTable> found = host.liveNames().catalog().latest(name).map(entry -> {
             HostedTable table = hosted(entry.tableId());
-            table.watch().recent();
+            if (!table.watch().recent().header().dropped()) {
+                // Its maker may have died before it listed the table.
+                table.watch().hasName();
+            }
             named(name, entry.tableId());
             return table;
         });

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
 import io.tidemark.timeline.log.Catalog;
@@ -26,12 +27,14 @@ final class LostEntries {
 
     private final Host host;
     private final Storage node;
+    private final LiveNames names;
     private volatile @Nullable Listing last;
     private volatile long nextAgendaCheckNanos;
 
     LostEntries(Host host) {
         this.host = host;
         this.node = host.node();
+        this.names = new LiveNames(node.store());
         this.nextAgendaCheckNanos = node.scheduler().nanoTime();
     }
 
@@ -43,17 +46,20 @@ final class LostEntries {
         if (!Names.valid(name)) {
             return;
         }
-        for (LiveNames.Entry live : liveNames()) {
-            if (!live.name().equals(name)) {
-                continue;
-            }
+        List<LiveNames.Entry> named = Stream.concat(liveNames().stream(), names.witnessed(name).stream())
+                .filter(live -> live.name().equals(name))
+                .distinct()
+                .toList();
+        for (LiveNames.Entry live : named) {
             Optional<Catalog.Entry> latest = host.liveNames().catalog().latest(name);
-            if (latest.filter(entry -> entry.tableId().equals(live.tableId())).isEmpty() && !isDropped(live)) {
+            if (isDropped(live)) {
+                names.remove(name, live.tableId());
+            } else if (latest.filter(entry -> entry.tableId().equals(live.tableId())).isEmpty()) {
                 int generation = latest.map(entry -> entry.generation() + 1).orElse(0);
                 throw new DamagedObjectException(
                         Catalog.locationOf(name, generation),
                         "it is missing, though table '" + name + "' exists. Restore it, or free the name by deleting "
-                                + live.location());
+                                + live.location() + " and " + live.witness());
             }
         }
     }
@@ -65,10 +71,21 @@ final class LostEntries {
             return;
         }
         Set<String> scheduled = agenda.stream().map(WakeSchedule.Entry::tableId).collect(Collectors.toSet());
-        liveNames().stream()
+        List<LiveNames.Entry> listed = liveNames();
+        listed.stream()
                 .filter(live -> !scheduled.contains(live.tableId()))
                 .forEach(live -> host.wakeSchedule().add(WakeSchedule.Entry.awake(0, live.tableId())));
         nextAgendaCheckNanos = now + AGENDA_CHECK_INTERVAL.toNanos();
+        node.scheduler().start(() -> host.lifetime().attempt("Witnessing names", () -> witness(listed)));
+    }
+
+    /** For the tables of older releases, and of servers that died as they made them. */
+    private void witness(List<LiveNames.Entry> listed) {
+        Set<LiveNames.Entry> witnessed = Set.copyOf(names.witnessed());
+        listed.stream()
+                .takeWhile(_ -> host.lifetime().alive())
+                .filter(live -> !witnessed.contains(live))
+                .forEach(names::witness);
     }
 
     private boolean isDropped(LiveNames.Entry live) {
@@ -85,7 +102,7 @@ final class LostEntries {
                 || kept.entries().size() <= MOST_NAMES_TO_LIST_EACH_TIME
                 || node.scheduler().since(kept.nanos()).compareTo(LONG_LIST_KEPT) > 0) {
             kept = new Listing(
-                    new LiveNames(node.store()).entries(), node.scheduler().nanoTime());
+                    names.entries(), node.scheduler().nanoTime());
             last = kept;
         }
         return kept.entries();

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cleanup.StagedTables;
@@ -20,7 +21,7 @@ import java.util.Optional;
 /** Makes tables. One gets its name only after its first commands have run, so nobody sees it half made. */
 record TableMaker(Host host, HostedTables tables) {
     FreeName vacancy(String name, Caller caller) {
-        FreeName vacancy = new FreeName(nextGeneration(name));
+        FreeName vacancy = nextPlace(name);
         tables.lostEntries().requireNoneNamed(name);
         caller.checkWaiting();
         return vacancy;
@@ -38,7 +39,7 @@ record TableMaker(Host host, HostedTables tables) {
             staged.add(header.id(), name);
         }
         long now = host.node().scheduler().nowMillis();
-        TableState empty = log.create(withFeatures(InputProperties.forNewTable(header)), now)
+        TableState empty = log.create(vacancy.creation(withFeatures(InputProperties.forNewTable(header))), now)
                 .state();
         host.wakeSchedule()
                 .add(new WakeSchedule.Entry(now + Hibernation.pauseFor(empty).toMillis(), 0, header.id()));
@@ -78,13 +79,13 @@ record TableMaker(Host host, HostedTables tables) {
         Catalog catalog = host.liveNames().catalog();
         boolean shutOut;
         try {
-            int generation = vacancy(name, Caller.PRESENT).generation();
+            FreeName vacancy = vacancy(name, Caller.PRESENT);
             String id = host.node().scheduler().uniqueName();
             host.logOf(id)
                     .create(
-                            new TableHeader(id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true),
+                            vacancy.creation(new TableHeader(id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true)),
                             host.node().scheduler().nowMillis());
-            shutOut = catalog.claim(new Catalog.Entry(name, generation, id));
+            shutOut = catalog.claim(new Catalog.Entry(name, vacancy.generation(), id));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.EXISTS) {
                 throw e;
@@ -98,10 +99,10 @@ record TableMaker(Host host, HostedTables tables) {
         }
     }
 
-    private int nextGeneration(String name) {
+    private FreeName nextPlace(String name) {
         Optional<Catalog.Entry> previous = host.liveNames().catalog().latest(name);
         if (previous.isEmpty()) {
-            return 0;
+            return new FreeName(0, 0, "");
         }
         Timeline timeline = tables.hosted(previous.get().tableId()).timeline();
         TableState old = timeline.fresh().state();
@@ -111,7 +112,7 @@ record TableMaker(Host host, HostedTables tables) {
             throw exists(name);
         }
         DropsByName.deleteUnlessKept(host.node(), timeline);
-        return previous.get().generation() + 1;
+        return new FreeName(previous.get().generation() + 1, old.header().level() >= TableCreated.SUCCESSION_LEVEL ? old.instant() + 1 : 0, "");
     }
 
     private static TidemarkException exists(String name) {
