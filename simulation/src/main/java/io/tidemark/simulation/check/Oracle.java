@@ -79,6 +79,7 @@ public final class Oracle implements StoreWatcher {
     private byte @Nullable [] onlyCopied;
     private @Nullable ModelSource source;
     private long acknowledged;
+    private boolean storeIsFull;
 
     Oracle(World world, ObjectStore objects, ReadCache auditCache, Schema schema) {
         this.world = world;
@@ -171,6 +172,11 @@ public final class Oracle implements StoreWatcher {
     /** For how long every instant is sure to be kept. */
     public Duration shortestRetention() {
         return Duration.ofSeconds(retentions.shortestSeconds(state().header().retention()));
+    }
+
+    /** From now on, cleanup may go on with no checkpoint. */
+    public void noteFullStore() {
+        storeIsFull = true;
     }
 
     /** Loses an object behind the product's back. */
@@ -355,8 +361,8 @@ public final class Oracle implements StoreWatcher {
         Violation.unless(
                 !neededAt(state.instant()).contains(location),
                 () -> location + " was deleted, and a retained instant needs it");
-        if (location.startsWith(state.paths().root()) && !state.header().dropped()) {
-            checkIsBehindACheckpoint(location);
+        if (location.startsWith(state.paths().root()) && !state.header().dropped() && !storeIsFull) {
+ checkIsBehindACheckpoint(location);
         }
         for (long pin : state.pins().keySet()) {
             Violation.unless(

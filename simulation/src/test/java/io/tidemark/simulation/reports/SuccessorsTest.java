@@ -111,7 +111,10 @@ class SuccessorsTest {
                             call -> call.writes() && call.subject().contains("/checkpoints/"),
                             _ -> ErrorCode.UNAVAILABLE.error("Cannot write", cause),
                             FOR_GOOD);
-            story.compact();
+            if (full) {
+ story.cluster.oracle().noteFullStore();
+}
+ story.compact();
 
             assertThatThrownBy(story::cleanAll).isInstanceOf(TidemarkException.class);
             story.client.process().sleep(Duration.ofMinutes(3));
