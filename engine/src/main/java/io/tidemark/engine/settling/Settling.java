@@ -1,5 +1,6 @@
 package io.tidemark.engine.settling;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -49,6 +50,7 @@ public final class Settling {
     private final RoundGaps gaps;
     private final KeyIndexing keyIndexing;
     private final RangeOwners keepers;
+    private final AtomicInteger requests = new AtomicInteger();
     private volatile long lastRoundNanos;
 
     /** A round is lost with its term. So the first is half as large for each term that finished none, and a success doubles the next. */
@@ -218,13 +220,16 @@ public final class Settling {
     /** Settles every file that can be read through an instant, in as many rounds as that takes. */
     public void catchUp(long instant) {
         if (term.state().tail().unsettledBy(instant) || lags(term.state())) {
-            rounds.run(() -> {
-                for (boolean first = lags(term.state());
-                        first || term.state().tail().unsettledBy(instant);
-                        first = false) {
+            requests.incrementAndGet();
+            try {
+                rounds.run(() -> {
+                for (boolean first = lags(term.state()); first || term.state().tail().unsettledBy(instant); first = false) {
                     round(Effort.REQUESTED);
                 }
             });
+            } finally {
+                requests.decrementAndGet();
+            }
         }
     }
 
@@ -259,7 +264,8 @@ public final class Settling {
         if (keyIndexing.begin()) {
             return false;
         }
-        round(Effort.BACKGROUND);
+        // The rounds of a backlog follow each other with no pause, so a request that waits for its turn may get none.
+        round(requests.get() > 0 ? Effort.REQUESTED : Effort.BACKGROUND);
         return true;
     }
 
