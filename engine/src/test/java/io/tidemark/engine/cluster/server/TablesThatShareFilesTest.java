@@ -52,7 +52,14 @@ class TablesThatShareFilesTest {
                     new SimpleMeterRegistry(),
                     Settings.DEFAULT),
             "only",
-            new ImportPolicy(List.of(URI.create("file:///lake/")), List.of()));
+            new ImportPolicy(List.of(URI.create("file:///lake/")), List.of()),
+            new Membership() {
+                /** Below level 5, a table that is made again repeats the ids of its indexes. */
+                @Override
+                public int agreedLevel() {
+                    return 4;
+                }
+            });
 
     @BeforeEach
     void start() {
