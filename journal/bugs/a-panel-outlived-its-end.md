@@ -6,6 +6,6 @@ Outside tests of our own caveats got stale reads in two ways. In both, a new ser
 
 So on S3 a cluster on one machine pays two round trips to the store for each fresh read, as in 0.4.0. That includes benchmarks, unless each node gets its own `TIDEMARK_MACHINE`. If all of a panel's machines are suspended at once with both their clocks, a read can still be stale for 1.25 s. Only a request to the store for every read would end that, and we kept the panel.
 
-**The panel's record was lost with its witness** (`caveats/28`). The new server knew of no panel to tell, and the old one read its own record only every 6.4 s. Now each renewal reads it. And for its first 1.5 s, a server tells every other server of its slots, or else waits until that time is over. That costs each panelist one more request in 400 ms. A server that has run for longer, and has never seen the lost record, can still commit within the 1.25 s that the leases last.
+**The panel's record was lost with its witness** (`caveats/28`). The new server knew of no panel to tell, and the old one read its own record only every 6.4 s. Now each renewal reads it. And for its first 1.5 s, a server tells every other server of its fences, or else waits until that time is over. We first did so for reads too, which then waited for a frozen sequencer. That costs each panelist one more request in 400 ms. A server that has run for longer, and has never seen the lost record, can still commit within the 1.25 s that the leases last.
 
 `PanelTest.aPanelOnOneMachineVouchesForNothing` and `aNewcomerOutwaitsAPanelWhoseRecordIsLostWithItsWitness` show them.

@@ -51,7 +51,10 @@ public final class Timeline {
             return () -> {};
         }
 
-        /** This server's sequencer is about to acknowledge the batch. Never waits. */
+        /** This server has announced a slot that changes the sequencer. Waits until that may be acknowledged. */
+        default void fenced(long slot) {}
+
+    /** This server's sequencer is about to acknowledge the batch. Never waits. */
         default void published(Head head, byte[] batch) {}
     }
 
@@ -223,6 +226,7 @@ public final class Timeline {
     void tellOthers(Head durable, byte[] batch) {
         if (durable.state().leader().epoch() != head.state().leader().epoch()) {
             announce(durable.slot()).run();
+            herald.fenced(durable.slot());
         }
         herald.published(durable, batch);
     }

@@ -41,11 +41,11 @@ final class Announcer {
             panel = dissolve(panel);
         }
         awaitForerunner(panel);
-        outlastLostPanel(new Message.Announce(tableId, slot));
+        
     }
 
     /** A panel whose record was lost just before this process looked has its leases still. One of its seats is a server's. */
-    private void outlastLostPanel(Message.Announce news) {
+    void outlastLostPanel(Message.Announce news) {
         Duration longest = SeatLease.LENGTH.plus(SeatLease.LENGTH.dividedBy(STEPS_PER_LEASE));
         if (records.watchedFor().compareTo(longest) >= 0) {
             return;

@@ -268,7 +268,11 @@ public final class LogEnd {
         }
 
         @Override
-        public void published(Head head, byte[] batch) {
+        public void fenced(long slot) {
+            service.announcer.outlastLostPanel(new Message.Announce(tableId, slot));
+        }
+
+    @Override public void published(Head head, byte[] batch) {
             if (!service.storeIsNear) {
                 service.panelist.ownSlots().add(tableId, head, batch);
             }
