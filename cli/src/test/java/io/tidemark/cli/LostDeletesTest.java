@@ -296,11 +296,8 @@ class LostDeletesTest {
         site.shell.ok("compact t");
         Site.eventually().until(() -> !Files.exists(vector));
         site.close();
-        for (Path object : entriesOf(slots, store.resolve("witness"))) {
-            if (!earlier.contains(object)) {
-                Files.delete(object);
-            }
-        }
+        for (Path object : entriesOf(slots)) { if (!earlier.contains(object)) { Files.delete(object); } }
+        Site.setWitnessesBack(store);
         start();
 
         assertThat(site.ids("scan t")).isEqualTo(allBut(1, 2));

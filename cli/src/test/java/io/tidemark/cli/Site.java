@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import java.nio.file.StandardCopyOption;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.TableInfo;
@@ -94,5 +95,14 @@ final class Site implements AutoCloseable {
     public void close() {
         client.close();
         node.close();
+    }
+
+    /** Leaves each log only the witness of its first slot, so that nothing shows a loss of later ones. */
+    static void setWitnessesBack(Path store) throws IOException {
+        for (Path entry : objects(store.resolve("witness"), "")) {
+            if (entry.getFileName().toString().matches("[0-9]{16}")) {
+                Files.move(entry, entry.resolveSibling("9999999999999998"), StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -342,8 +343,8 @@ public final class Oracle implements StoreWatcher {
 
     /** A checkpoint then holds it in the place of its copy, and no successor could store it. */
     private boolean isLastSlotTrimmed() {
-        TableLog log = new TableLog(objects, state().id());
-        return log.latestCheckpointSlot() == slots && !log.trusts(slots);
+        String copy = Witness.folderOf(state().id()) + "copies/%016d".formatted(slots);
+        return objects.stat(copy).isEmpty() && new TableLog(objects, state().id()).latestCheckpointSlot() == slots;
     }
 
     @Override

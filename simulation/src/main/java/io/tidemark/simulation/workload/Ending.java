@@ -125,8 +125,7 @@ final class Ending {
 
     /** The first read of a lost run fails, names it, and has it rebuilt. */
     private void verifyAfterRepair(Index index) {
-        // A pause outlasts the healing, and may leave only an odd worker to do the tasks.
-        for (int tries = 1; ; tries += anyIsPaused() ? 0 : 1) {
+        for (int tries = 1; ; tries++) {
             try {
                 insist(() -> client.verify(index.name()));
                 return;
@@ -137,13 +136,13 @@ final class Ending {
                 if (tries == MOST_VERIFICATIONS || !(oracle.explains(e) || e.code() == ErrorCode.EXPIRED)) {
                     throw e;
                 }
+                if (e.getMessage().contains(Violation.PLANNED)) {
+                    // A pause outlasts the healing, and may have left only an odd worker to do the tasks.
+                    awaitNone("Paused nodes:", () -> cluster.machines().stream().filter(machine -> machine.process().paused()).map(Machine::name).toList());
+                }
                 awaitIndexes();
             }
         }
-    }
-
-    private boolean anyIsPaused() {
-        return cluster.machines().stream().anyMatch(machine -> machine.process().paused());
     }
 
     private void insist(Runnable request) {

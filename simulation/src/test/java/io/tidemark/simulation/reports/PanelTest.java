@@ -471,12 +471,8 @@ class PanelTest {
         story.cluster.faults().cut(other, one, FOR_GOOD);
     }
 
+    /** As they are sent, since the spare copy of a commit's read may arrive after its reply. */
     private static void watchStore(Story story, Predicate<Call> counted, List<Call> into) {
-        story.cluster
-                .faults()
-                .refuse(
-                        call -> counted.test(call) && !into.add(call),
-                        _ -> ErrorCode.INTERNAL.error("Never"),
-                        FOR_GOOD);
+        story.hold(call -> call.to().equals(Call.STORE) && counted.test(call) && !into.add(call));
     }
 }

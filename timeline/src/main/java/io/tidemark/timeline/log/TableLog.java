@@ -470,7 +470,7 @@ public final class TableLog {
     }
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */
-    public boolean trusts(long slot) {
+    boolean trusts(long slot) {
         return distrustedThrough.get() < slot && boundary().firstSlot() <= slot;
     }
 
