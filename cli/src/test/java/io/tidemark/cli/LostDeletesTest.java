@@ -296,7 +296,11 @@ class LostDeletesTest {
         site.shell.ok("compact t");
         Site.eventually().until(() -> !Files.exists(vector));
         site.close();
-        for (Path object : entriesOf(slots)) { if (!earlier.contains(object)) { Files.delete(object); } }
+        for (Path object : entriesOf(slots)) {
+            if (!earlier.contains(object)) {
+                Files.delete(object);
+            }
+        }
         Site.setWitnessesBack(store);
         start();
 

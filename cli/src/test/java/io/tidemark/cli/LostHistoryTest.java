@@ -42,7 +42,10 @@ class LostHistoryTest {
         }
         assertThat(copiesIn(store)).isNotEmpty();
         for (Path object : Site.objects(store, "")) {
-            if (object.startsWith(store.resolve("log")) && !kept.contains(object)) { Files.delete(object); } }
+            if (object.startsWith(store.resolve("log")) && !kept.contains(object)) {
+                Files.delete(object);
+            }
+        }
         Site.setWitnessesBack(store);
 
         try (Site site = new Site(folder, store, "--set=upkeep_millis=3600000", "--set=clean_millis=86400000")) {

@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import java.nio.file.StandardCopyOption;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.TableInfo;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

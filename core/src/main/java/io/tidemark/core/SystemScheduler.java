@@ -92,7 +92,8 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
         return ThisMachine.NAME;
     }
 
-    @Override public long nanoTime() {
+    @Override
+    public long nanoTime() {
         return System.nanoTime();
     }
 

@@ -1,6 +1,5 @@
 package io.tidemark.node;
 
-import java.nio.file.Path;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.tidemark.core.Heap;
 import io.tidemark.core.ReadCache;

@@ -1,7 +1,5 @@
 package io.tidemark.node;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Settings;
@@ -15,12 +13,14 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -161,9 +161,11 @@ public final class NodeOptions {
         }
         String state = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
         Path base = state.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(state);
-        String ofStore = UUID.nameUUIDFromBytes(storeConfig().main().toString().getBytes(StandardCharsets.UTF_8)).toString();
+        String ofStore = UUID.nameUUIDFromBytes(storeConfig().main().toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
         // A user with no home, as in some containers, has the home "?".
-        return (base.isAbsolute() ? base : Path.of(System.getProperty("java.io.tmpdir"))).resolve("tidemark", address().getPort() + "-" + ofStore);
+        return (base.isAbsolute() ? base : Path.of(System.getProperty("java.io.tmpdir")))
+                .resolve("tidemark", address().getPort() + "-" + ofStore);
     }
 
     List<URI> allowed() {

@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
-import io.tidemark.store.s3.S3Errors;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.store.s3.S3Errors;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

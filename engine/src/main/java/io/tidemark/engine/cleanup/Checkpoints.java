@@ -53,7 +53,8 @@ public final class Checkpoints {
     private boolean mayBeDue() {
         Checkpoint previous = last;
         Head head = timeline.known();
-        return !head.state().header().dropped() && (previous == null || head.slot() >= slotOfNext(previous, term.settings()) || isOld(head));
+        return !head.state().header().dropped()
+                && (previous == null || head.slot() >= slotOfNext(previous, term.settings()) || isOld(head));
     }
 
     private boolean isOld(Head head) {

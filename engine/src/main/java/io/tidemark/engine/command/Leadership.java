@@ -1,6 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.build.Builds;
 import io.tidemark.engine.cleanup.ReadPins;
@@ -11,6 +10,7 @@ import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.repair.AbsentStores;
+import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.Timeline;
@@ -35,8 +35,8 @@ public record Leadership(
 
     public static Leadership begin(
             Term term,
- NewDeletes newDeletes,
- Timeline timeline,
+            NewDeletes newDeletes,
+            Timeline timeline,
             WritesInFlight writes,
             ImportPolicy imports,
             KeptHashes hashes,

@@ -1,8 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.store.Reserve;
-import io.tidemark.engine.repair.NewDeletes;
-import io.tidemark.engine.repair.Successors;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -24,10 +21,13 @@ import io.tidemark.engine.job.UnreadableFiles;
 import io.tidemark.engine.repair.CrowdedTwins;
 import io.tidemark.engine.repair.Digests;
 import io.tidemark.engine.repair.LostKeys;
+import io.tidemark.engine.repair.NewDeletes;
+import io.tidemark.engine.repair.Successors;
 import io.tidemark.engine.repair.TwinRepair;
 import io.tidemark.engine.settling.KeyIndexing;
 import io.tidemark.engine.settling.Settling;
 import io.tidemark.engine.verify.DuplicateReport;
+import io.tidemark.store.Reserve;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.Following;

@@ -1,6 +1,5 @@
 package io.tidemark.engine.job;
 
-import java.util.function.Consumer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.Signal;
@@ -15,6 +14,7 @@ import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * One server's term as a table's sequencer: what its jobs work with.
@@ -35,7 +35,7 @@ public record Term(
     public static final Duration PATIENCE = Duration.ofMillis(400);
 
     public Term(NodeContext node, Sequencer sequencer, TaskBoard board, Lifetime lifetime, Consumer<Change> readBack) {
- this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node), readBack);
+        this(node, sequencer, board, lifetime, new LostFiles(), new Backfills(), new ReadFaults(node), readBack);
     }
 
     public TableState state() {

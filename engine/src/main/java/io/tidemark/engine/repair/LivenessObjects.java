@@ -6,19 +6,14 @@ import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
-import io.tidemark.format.vector.DeleteLogShard;
-import io.tidemark.store.Slice;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.TailCommit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The objects that say which of a table's rows are dead: the tail's key sets, the delete log's shards, and vectors. */
@@ -31,7 +26,10 @@ record LivenessObjects(TableState state) {
     }
 
     Map<String, ReadLiveness> reads(FileQuery vectorsOf) {
-return ReadLiveness.byObject(parts(), state.tail().log().shards(), state.retainedFiles(vectorsOf).flatMap(file -> Stream.ofNullable(file.vector())));
+        return ReadLiveness.byObject(
+                parts(),
+                state.tail().log().shards(),
+                state.retainedFiles(vectorsOf).flatMap(file -> Stream.ofNullable(file.vector())));
     }
 
     /** Reads them all on this node. */

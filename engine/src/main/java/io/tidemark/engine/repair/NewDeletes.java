@@ -1,22 +1,23 @@
 package io.tidemark.engine.repair;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FifoMap;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.core.DamagedObjectException;
 import io.tidemark.store.Twins;
-import io.tidemark.timeline.change.DeletesMerged;
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.DeletesLogged;
+import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.VectorsGrown;
-import io.tidemark.timeline.change.Change;
-import io.tidemark.core.FifoMap;
-import io.tidemark.engine.NodeContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * The objects into which a term's jobs move deletes. Each is read back before its record, which lets go of the earlier ones.
  * Its bytes are then held until those are deleted, so that {@link Successors} can write it again.
@@ -36,12 +37,14 @@ public final class NewDeletes {
     public void readBack(Change change) {
         Map<String, ReadLiveness> objects = switch (change) {
             case VectorsGrown grown -> ReadLiveness.byObject(List.of(), List.of(), grown.vectors().values().stream());
-            case RowsDeleted deleted -> ReadLiveness.byObject(List.of(), List.of(), deleted.vectors().values().stream());
+            case RowsDeleted deleted ->
+                ReadLiveness.byObject(List.of(), List.of(), deleted.vectors().values().stream());
             case DeletesLogged logged -> ReadLiveness.byObject(List.of(), logged.shards(), Stream.empty());
             case DeletesMerged merged -> ReadLiveness.byObject(List.of(), merged.shards(), Stream.empty());
             default -> Map.of();
         };
-        if (!objects.isEmpty() && objects.values().stream().mapToLong(ReadLiveness::bytes).sum() <= MOST_BYTES) {
+        if (!objects.isEmpty()
+                && objects.values().stream().mapToLong(ReadLiveness::bytes).sum() <= MOST_BYTES) {
             node.scheduler().map(List.copyOf(objects.entrySet()), PARALLEL_OBJECTS, object -> {
                 readBack(object.getKey(), object.getValue());
                 return object;
@@ -51,8 +54,11 @@ public final class NewDeletes {
 
     private void readBack(String location, ReadLiveness read) {
         try {
-            hold(location, Twins.either(
-                    () -> provenBytes(location, location, read), () -> provenBytes(Twins.of(location), location, read)));
+            hold(
+                    location,
+                    Twins.either(
+                            () -> provenBytes(location, location, read),
+                            () -> provenBytes(Twins.of(location), location, read)));
         } catch (DamagedObjectException damage) {
             throw ErrorCode.UNAVAILABLE.error("A job's output was not recorded. " + damage.getMessage());
         } catch (TidemarkException e) {

@@ -1,28 +1,29 @@
 package io.tidemark.engine.repair;
 
-import java.util.stream.Collectors;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.core.DamagedObjectException;
-import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.engine.cleanup.Cleanup;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.NamedObjects;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.format.part.UploadName;
-import io.tidemark.format.part.TablePaths;
-import io.tidemark.store.Twins;
-import io.tidemark.engine.cleanup.Cleanup;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.part.TablePaths;
+import io.tidemark.format.part.UploadName;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Keeps what recorded deletes until the objects that record them now have been read. */
 public final class Successors {
     private static final Logger LOG = LoggerFactory.getLogger(Successors.class);
@@ -43,10 +44,14 @@ public final class Successors {
         Set<String> twinned = doomed.locations().stream()
                 .filter(location -> Twins.isOne(location) && term.state().following() == null)
                 .collect(Collectors.toSet());
-        Predicate<String> recordedDeletes = location -> twinned.contains(location) || twinned.contains(Twins.of(location));
-        List<String> forerunners = doomed.locations().stream().filter(recordedDeletes).toList();
+        Predicate<String> recordedDeletes =
+                location -> twinned.contains(location) || twinned.contains(Twins.of(location));
+        List<String> forerunners =
+                doomed.locations().stream().filter(recordedDeletes).toList();
         doomed.locations().forEach(newDeletes::release);
-        sweep.accept(new Cleanup.Doomed(doomed.instant(), doomed.locations().stream().filter(recordedDeletes.negate()).toList()));
+        sweep.accept(new Cleanup.Doomed(
+                doomed.instant(),
+                doomed.locations().stream().filter(recordedDeletes.negate()).toList()));
         if (!forerunners.isEmpty()
                 && areSound(forerunners.stream().mapToLong(this::basisOf).min().orElseThrow(), doomed.instant())) {
             sweep.accept(new Cleanup.Doomed(doomed.instant(), forerunners));
@@ -56,7 +61,8 @@ public final class Successors {
     /** The instant on which its writer began. No successor began earlier. */
     private long basisOf(String location) {
         TablePaths paths = term.state().paths();
-        return paths.pinOf(location).orElseGet(() -> paths.uploadOf(location).map(UploadName::basis).orElse(0L));
+        return paths.pinOf(location)
+                .orElseGet(() -> paths.uploadOf(location).map(UploadName::basis).orElse(0L));
     }
 
     private boolean areSound(long firstPin, long lastPin) {
@@ -68,10 +74,14 @@ public final class Successors {
                         && state.paths().pinOf(location).stream().anyMatch(pin -> firstPin <= pin && pin <= lastPin))
                 .toList();
         return Groups.ofSize(unproven, OBJECTS_PER_STEP).stream().allMatch(step -> {
-            Map<String, ReadLiveness> reads = new LivenessObjects(state).reads(FileQuery.withVectorIn(Set.copyOf(step)));
+            Map<String, ReadLiveness> reads =
+                    new LivenessObjects(state).reads(FileQuery.withVectorIn(Set.copyOf(step)));
             reads.keySet().retainAll(Set.copyOf(step));
             return !term.scheduler()
-                    .map(List.copyOf(reads.entrySet()), PARALLEL_OBJECTS, read -> isSound(state, read.getKey(), read.getValue()))
+                    .map(
+                            List.copyOf(reads.entrySet()),
+                            PARALLEL_OBJECTS,
+                            read -> isSound(state, read.getKey(), read.getValue()))
                     .contains(false);
         });
     }
@@ -88,7 +98,10 @@ public final class Successors {
             damage = look.get();
         }
         if (damage.isPresent()) {
-            LOG.warn("Table {} keeps its earlier records of deletes. Run `tidemark repair`. {}", state.name(), damage.get().getMessage());
+            LOG.warn(
+                    "Table {} keeps its earlier records of deletes. Run `tidemark repair`. {}",
+                    state.name(),
+                    damage.get().getMessage());
             return false;
         }
         proven.add(location);

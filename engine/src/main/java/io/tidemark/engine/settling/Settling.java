@@ -1,6 +1,5 @@
 package io.tidemark.engine.settling;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
@@ -22,6 +21,7 @@ import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -223,10 +223,12 @@ public final class Settling {
             requests.incrementAndGet();
             try {
                 rounds.run(() -> {
-                for (boolean first = lags(term.state()); first || term.state().tail().unsettledBy(instant); first = false) {
-                    round(Effort.REQUESTED);
-                }
-            });
+                    for (boolean first = lags(term.state());
+                            first || term.state().tail().unsettledBy(instant);
+                            first = false) {
+                        round(Effort.REQUESTED);
+                    }
+                });
             } finally {
                 requests.decrementAndGet();
             }

@@ -1,7 +1,5 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.store.Twins;
-import io.tidemark.engine.job.NamedObjects;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -11,6 +9,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
+import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.lookup.TableSource;
@@ -22,6 +21,7 @@ import io.tidemark.simulation.world.InlineScheduler;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
@@ -152,7 +152,8 @@ final class Auditor implements TableSource {
     private void audit(long at) {
         // Only a story harms a data file or a pair of twins, and nothing can then read the instants that have it.
         if (state.filesAt(at).anyMatch(file -> sabotaged.test(file.source().location()))
-                || NamedObjects.twinned(state).anyMatch(first -> sabotaged.test(first) && sabotaged.test(Twins.of(first)))) {
+                || NamedObjects.twinned(state)
+                        .anyMatch(first -> sabotaged.test(first) && sabotaged.test(Twins.of(first)))) {
             return;
         }
         model.check(

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.check;
 
-import io.tidemark.timeline.log.Witness;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
@@ -31,6 +30,7 @@ import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.log.Batch;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -363,7 +363,7 @@ public final class Oracle implements StoreWatcher {
                 !neededAt(state.instant()).contains(location),
                 () -> location + " was deleted, and a retained instant needs it");
         if (location.startsWith(state.paths().root()) && !state.header().dropped() && !storeIsFull) {
- checkIsBehindACheckpoint(location);
+            checkIsBehindACheckpoint(location);
         }
         for (long pin : state.pins().keySet()) {
             Violation.unless(

@@ -1,7 +1,5 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.timeline.log.Witness;
-import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
@@ -19,7 +17,9 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.log.Catalog;
+import io.tidemark.timeline.log.LiveNames;
 import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +66,8 @@ public final class Losses {
             return;
         }
         slots.subList(slots.indexOf(earlier.getLast()), slots.size()).forEach(cluster.oracle()::sabotage);
-        cluster.oracle().sabotage(Witness.folderOf(table.id()) + earlier.getLast().replaceFirst(".*/", "copies/"));
+        cluster.oracle()
+                .sabotage(Witness.folderOf(table.id()) + earlier.getLast().replaceFirst(".*/", "copies/"));
         cluster.servers().forEach(Machine::restart);
         expectDamage("A log without its newest slots", earlier.getLast(), client::table);
     }

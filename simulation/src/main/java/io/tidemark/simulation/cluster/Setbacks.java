@@ -1,6 +1,5 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
@@ -15,6 +14,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.change.Fenced;
+import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.SlotNotes;
 import io.tidemark.timeline.log.TableLog;
@@ -169,7 +169,8 @@ final class Setbacks {
             return;
         }
         // Only a server's note can tell of the loss while the older entries stay.
-        witnesses.forEach(folder -> objects.delete(locationsIn(folder).stream().limit(1).toList()));
+        witnesses.forEach(
+                folder -> objects.delete(locationsIn(folder).stream().limit(1).toList()));
         if (dice.nextBoolean()) {
             record(timeline(SlotNotes.NONE), 0);
         }

@@ -27,9 +27,7 @@ final class EvidenceMutations {
                     "checkpoint-seen",
                     "The log is trimmed only to a checkpoint that was seen in the store",
                     "Take the put's reply for proof",
-                    new Edit(
-                            "CheckpointParts",
-                            "Envelope.isIntact(store.get(location))", "true")),
+                    new Edit("CheckpointParts", "Envelope.isIntact(store.get(location))", "true")),
             new Mutation(
                     "swept-behind-checkpoint",
                     "An object goes only once a checkpoint does without it",

@@ -16,7 +16,7 @@ final class LossMutations {
                     "witness-read",
                     "A log that ends before its witness is damaged",
                     "Ignore the witness",
-                    new Edit("LossCheck", "reachAtLeast(highest);", ""),
+                    new Edit("LossCheck", "highest.ifPresent(this::reachAtLeast);", ""),
                     new Edit("LossCheck", "log.nearWitness().has(slot)", "false")),
             new Mutation(
                     "witness-missed",
@@ -25,9 +25,9 @@ final class LossMutations {
                     new Edit("LossCheck", "missedWitness = true;", "")),
             new Mutation(
                     "witness-first",
-                    "A log has a witness before its second slot",
+                    "A log has a witness before its first slot",
                     "Leave that to the slot's own",
-                    new Edit("SlotWriter", "log.nearWitness().note(stored.slot());", "")),
+                    new Edit("TableLog", "nearWitness.note(0);", "")),
             new Mutation(
                     "second-witness",
                     "A separate log store has a witness of its own, which commits wait for",

@@ -138,7 +138,12 @@ final class Ending {
                 }
                 if (e.getMessage().contains(Violation.PLANNED)) {
                     // A pause outlasts the healing, and may have left only an odd worker to do the tasks.
-                    awaitNone("Paused nodes:", () -> cluster.machines().stream().filter(machine -> machine.process().paused()).map(Machine::name).toList());
+                    awaitNone(
+                            "Paused nodes:",
+                            () -> cluster.machines().stream()
+                                    .filter(machine -> machine.process().paused())
+                                    .map(Machine::name)
+                                    .toList());
                 }
                 awaitIndexes();
             }

@@ -1,25 +1,25 @@
 package io.tidemark.simulation.workload;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
-import io.tidemark.store.Twins;
 import io.tidemark.engine.job.NamedObjects;
-import io.tidemark.timeline.change.VectorsGrown;
-import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Compacted;
+import io.tidemark.timeline.change.DeletesMerged;
+import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Makes the outputs of compactions, merges and folds unreadable for a while, and checks that their inputs stay. The harm
@@ -77,8 +77,12 @@ final class RottenOutputs {
 
     private void rotRecordsOfDeletes(TableState state) {
         List<String> named = NamedObjects.twinned(state).sorted().toList();
-        List<String> inputs = recordsOfDeletes.stream().filter(old -> !named.contains(old)).toList();
-        String output = named.stream().filter(one -> !recordsOfDeletes.contains(one)).findFirst().orElse(null);
+        List<String> inputs =
+                recordsOfDeletes.stream().filter(old -> !named.contains(old)).toList();
+        String output = named.stream()
+                .filter(one -> !recordsOfDeletes.contains(one))
+                .findFirst()
+                .orElse(null);
         if (output == null || inputs.isEmpty() || !culprit.alive() || !dice.chance(0.3)) {
             return;
         }

@@ -1,20 +1,20 @@
 package io.tidemark.simulation.reports;
 
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.log.Timeline;
-import io.tidemark.simulation.model.Cargo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cleanup.KeptDrops;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,7 +59,8 @@ class KeptDropTest {
             });
             story.client.process().sleep(Duration.ofSeconds(5));
 
-            Timeline restarted = new Timeline(new TableLog(story.client.store(), story.state().id()), story.client.process());
+            Timeline restarted = new Timeline(
+                    new TableLog(story.client.store(), story.state().id()), story.client.process());
             assertThat(restarted.fresh().state().files().live().rows()).isEqualTo(6);
         });
     }

@@ -1,25 +1,26 @@
 package io.tidemark.simulation.reports;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
-import io.tidemark.store.ObjectInfo;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.format.part.PartKind;
-import io.tidemark.simulation.model.Cargo;
-import io.tidemark.core.DamagedObjectException;
-import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.timeline.log.LiveNames;
-import io.tidemark.simulation.world.Hold;
-import io.tidemark.engine.lookup.ReadOptions;
-import io.tidemark.engine.command.DropTable;
-import io.tidemark.simulation.cluster.Client;
-import io.tidemark.timeline.state.Retention;
-import io.tidemark.engine.cluster.server.TableDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.cluster.server.TableDefinition;
+import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.part.PartKind;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.LiveNames;
+import io.tidemark.timeline.state.Retention;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a table's name means, through crashes, losses and drops. */
 class NamesTest {
@@ -80,7 +81,9 @@ class NamesTest {
 
     private static void lose(String folder, Story story) {
         ObjectStore store = story.client.store();
-        store.delete(store.list(folder, Integer.MAX_VALUE).stream().map(ObjectInfo::location).toList());
+        store.delete(store.list(folder, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList());
     }
 
     private static void restartServers(Story story) {

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.simulation.cluster.Cluster;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.cluster.Oddity;
 import io.tidemark.simulation.model.Write;
@@ -137,10 +137,13 @@ class PanelTest {
                 node.process().pauseFor(FAULT);
             });
             // Or else they might learn of it from the store before the read comes.
-            story.cluster.faults().refuse(
-                    call -> suspended.stream().anyMatch(node -> node.name().equals(call.from())),
-                    _ -> ErrorCode.UNAVAILABLE.error("Away"),
-                    FAULT.plusSeconds(1));
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> suspended.stream()
+                                    .anyMatch(node -> node.name().equals(call.from())),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            FAULT.plusSeconds(1));
             Machine newcomer = story.cluster.addServer();
             suspended.forEach(node -> cut(story, node.name(), newcomer.name()));
             writeThrough(story, newcomer);
@@ -153,7 +156,8 @@ class PanelTest {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
             List<Machine> seated = story.cluster.machines();
-            Hold look = story.hold(call -> call.from().equals("server-1") && call.subject().contains("@panel"));
+            Hold look = story.hold(
+                    call -> call.from().equals("server-1") && call.subject().contains("@panel"));
             Machine newcomer = story.cluster.addServer();
             seated.forEach(node -> cut(story, node.name(), newcomer.name()));
             story.reach(look);
@@ -165,7 +169,8 @@ class PanelTest {
         });
     }
 
-    @Test void aNewPanelDoesNotVouchForWhatCameBeforeIt() {
+    @Test
+    void aNewPanelDoesNotVouchForWhatCameBeforeIt() {
         tell(1, story -> {
             Machine old = story.cluster.sequencer();
             old.process().pauseFor(FAULT);
@@ -398,7 +403,8 @@ class PanelTest {
         });
     }
 
-    @Test void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
+    @Test
+    void aServerWithNoStoreDoesNotSayThatAnIndexIsStillBuilding() {
         tell(2, story -> {
             story.cluster.machines().stream()
                     .filter(node -> node.name().startsWith("worker"))

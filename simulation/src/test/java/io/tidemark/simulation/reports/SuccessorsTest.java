@@ -1,32 +1,33 @@
 package io.tidemark.simulation.reports;
 
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
+import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.format.run.Layout;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.store.Twins;
+import io.tidemark.timeline.state.Retention;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
-import io.tidemark.format.run.Layout;
-import io.tidemark.simulation.cluster.Machine;
-import io.tidemark.core.TidemarkException;
-import io.tidemark.core.ErrorCode;
-import io.tidemark.timeline.state.Retention;
-import io.tidemark.engine.job.NamedObjects;
-import io.tidemark.store.Twins;
-import io.tidemark.simulation.cluster.Client;
-import io.tidemark.simulation.world.Hold;
-import io.tidemark.engine.command.Clean;
-import io.tidemark.engine.command.Compact;
-import io.tidemark.engine.command.Settle;
-import io.tidemark.engine.Settings;
-import static io.tidemark.simulation.reports.Story.row;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing is deleted until what replaces it is proved. */
 class SuccessorsTest {
@@ -90,7 +91,8 @@ class SuccessorsTest {
             Hold put = story.hold(Story.workerStores(step.output));
             CompletableFuture<?> taken = story.client.process().fork(() -> Client.succeeds(() -> step.take(story)));
             String rotten = put.awaitCaught(story.client.process()).subject();
-            List.of(rotten, Twins.of(rotten)).forEach(copy -> story.cluster.faults().spoil(copy, 0, FOR_GOOD));
+            List.of(rotten, Twins.of(rotten))
+                    .forEach(copy -> story.cluster.faults().spoil(copy, 0, FOR_GOOD));
             put.release();
             story.outcomeOf(taken);
 
@@ -112,9 +114,9 @@ class SuccessorsTest {
                             _ -> ErrorCode.UNAVAILABLE.error("Cannot write", cause),
                             FOR_GOOD);
             if (full) {
- story.cluster.oracle().noteFullStore();
-}
- story.compact();
+                story.cluster.oracle().noteFullStore();
+            }
+            story.compact();
 
             assertThatThrownBy(story::cleanAll).isInstanceOf(TidemarkException.class);
             story.client.process().sleep(Duration.ofMinutes(3));

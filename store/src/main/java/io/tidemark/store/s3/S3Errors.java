@@ -112,7 +112,8 @@ public final class S3Errors {
     }
 
     public static boolean isFull(TidemarkException failure) {
-        return failure.getCause() instanceof SdkServiceException reply && (reply.statusCode() == 507 || isOverQuota(reply));
+        return failure.getCause() instanceof SdkServiceException reply
+                && (reply.statusCode() == 507 || isOverQuota(reply));
     }
 
     static boolean hasCode(S3Exception failure, String code) {

@@ -10,13 +10,16 @@ import io.tidemark.timeline.state.TableState;
  *
  * @param firstInstant above every instant of the name's earlier tables, or 0 to begin at 1
  */
-public record TableCreated(TableHeader header, @Since(TableCreated.SUCCESSION_LEVEL) long firstInstant) implements Change {
+public record TableCreated(
+        TableHeader header,
+        @Since(TableCreated.SUCCESSION_LEVEL) long firstInstant) implements Change {
     /** Once a table is at this level, its name and one of its instants never mean another table. */
     public static final int SUCCESSION_LEVEL = 5;
 
     public TableCreated(TableHeader header) {
         this(header, 0);
     }
+
     @Override
     public Verdict decide(TableState state) {
         return Verdict.recordIf(state.instant() == 0, state);

@@ -6,7 +6,6 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.store.ObjectStore;
-import io.tidemark.store.WholeObjects;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -58,7 +57,8 @@ record CheckpointParts(ObjectStore store, UnaryOperator<String> locations, int p
         if (!isIntact(store, location)) {
             store.put(location, bytes);
             if (!isIntact(store, location)) {
-                throw ErrorCode.UNAVAILABLE.error("Cannot write a checkpoint: " + location + " reads back with other bytes");
+                throw ErrorCode.UNAVAILABLE.error(
+                        "Cannot write a checkpoint: " + location + " reads back with other bytes");
             }
         }
     }

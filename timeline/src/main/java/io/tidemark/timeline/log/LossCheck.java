@@ -179,7 +179,7 @@ final class LossCheck {
                             + ", and run `tidemark restored` on the store");
         }
         if (missedWitness && log.mustHaveAWitness(end)) {
-            if (log.witnesses().stream().allMatch(witness -> witness.highest() == 0)) {
+            if (log.witnesses().stream().allMatch(witness -> witness.newest().isEmpty())) {
                 throw new DamagedObjectException(
                         log.witness().folder(),
                         "it is missing, so commits after slot " + end.slot()
@@ -214,9 +214,9 @@ final class LossCheck {
     }
 
     private void ask(Witness witness) {
-        long highest = witness.highest();
-        reachAtLeast(highest);
-        if (highest > 0) {
+        OptionalLong highest = witness.newest();
+        highest.ifPresent(this::reachAtLeast);
+        if (highest.isPresent()) {
             hasWitness = true;
         } else {
             missedWitness = true;

@@ -1,9 +1,9 @@
 package io.tidemark.timeline.log;
 
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import java.util.function.UnaryOperator;

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +39,8 @@ public final class Sequencer implements AutoCloseable {
     private record Request(
             Change change,
             @Nullable EncodedChange encoded,
- @Nullable RuntimeException unreadable,
- @Nullable String caller,
+            @Nullable RuntimeException unreadable,
+            @Nullable String caller,
             boolean joinsPrevious,
             CompletableFuture<Outcome> reply) {}
 
@@ -150,14 +149,22 @@ public final class Sequencer implements AutoCloseable {
         RuntimeException unreadable = null;
         try {
             for (Change change : together) {
-                encoded = change instanceof Barrier ? null : EncodedChange.prove(change, state().header().level());
+                encoded = change instanceof Barrier
+                        ? null
+                        : EncodedChange.prove(change, state().header().level());
             }
         } catch (RuntimeException e) {
             unreadable = e;
         }
         List<Request> requests = new ArrayList<>();
         for (Change change : together) {
-            requests.add(new Request(change, together.size() == 1 ? encoded : null, unreadable, Author.current(), !requests.isEmpty(), new CompletableFuture<>()));
+            requests.add(new Request(
+                    change,
+                    together.size() == 1 ? encoded : null,
+                    unreadable,
+                    Author.current(),
+                    !requests.isEmpty(),
+                    new CompletableFuture<>()));
         }
         enqueue(requests, patience);
         return requests.stream().map(Request::reply).toList();

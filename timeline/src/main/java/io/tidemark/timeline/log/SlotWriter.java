@@ -106,10 +106,12 @@ final class SlotWriter {
     }
 
     private boolean haveWitness(Head stored) {
-        witnessed = witnessed || timeline.hasWitness() || promptly(() -> {
-            log.nearWitness().note(stored.slot());
-            return Optional.of(true);
-        });
+        witnessed = witnessed
+                || timeline.hasWitness()
+                || promptly(() -> {
+                    log.nearWitness().note(stored.slot());
+                    return Optional.of(true);
+                });
         return witnessed;
     }
 

@@ -1,9 +1,7 @@
 package io.tidemark.timeline.log;
 
-import com.fasterxml.jackson.dataformat.smile.SmileFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import io.tidemark.timeline.state.AnyLength;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.JavaType;
@@ -24,10 +22,12 @@ import com.fasterxml.jackson.databind.type.CollectionType;
 import com.fasterxml.jackson.databind.type.MapType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
+import io.tidemark.timeline.state.AnyLength;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ServiceLoader;
@@ -99,7 +99,8 @@ public final class Smile {
 
     /** Throws unless every node that may serve a table of this level can read the bytes. */
     static void requireReadable(byte[] bytes, Class<?> type, int level) {
-        try (JsonParser parser = (level < AnyLength.FEATURE_LEVEL ? OF_OLDER_NODES : MAPPER.getFactory()).createParser(bytes)) {
+        try (JsonParser parser =
+                (level < AnyLength.FEATURE_LEVEL ? OF_OLDER_NODES : MAPPER.getFactory()).createParser(bytes)) {
             MAPPER.readValue(parser, type);
         } catch (IOException e) {
             throw ErrorCode.INVALID.error(

@@ -113,9 +113,13 @@ public final class TableLog {
         Map<Integer, String> callers = caller == null ? Map.of() : Map.of(0, caller);
         FeatureLevel.checkAllows(header.level(), created);
         EncodedChange.prove(created, header.level());
+        Head first = new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
+        if (Witness.precedes(first)) {
+            nearWitness.note(0);
+        }
         store.putIfAbsent(
                 slot(1), encode(new Batch(header.id(), Head.START.token(), timeMillis, List.of(created), callers)));
-        return new Head(1, header.id(), StateMachine.apply(TableState.UNBORN, created, timeMillis, caller));
+        return first;
     }
 
     /** Whether any table has or had this id. */

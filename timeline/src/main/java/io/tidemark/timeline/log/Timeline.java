@@ -54,7 +54,7 @@ public final class Timeline {
         /** This server has announced a slot that changes the sequencer. Waits until that may be acknowledged. */
         default void fenced(long slot) {}
 
-    /** This server's sequencer is about to acknowledge the batch. Never waits. */
+        /** This server's sequencer is about to acknowledge the batch. Never waits. */
         default void published(Head head, byte[] batch) {}
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.timeline.log;
 import io.tidemark.core.Envelope;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +39,8 @@ public final class Witness {
 
     /** Whether this slot is stored only once its log's witness has an entry, so that having none is a loss too. */
     static boolean precedes(Head head) {
-        return head.slot() > 1 && head.state().header().level() >= CERTAIN_FROM_LEVEL && !head.state().header().dropped();
+        return head.state().header().level() >= CERTAIN_FROM_LEVEL
+                && !head.state().header().dropped();
     }
 
     String folder() {
@@ -51,7 +53,12 @@ public final class Witness {
 
     /** Zero for a series that only releases up to 0.3.0 have written. */
     long highest() {
-        return entries(1).mapToLong(TableLog::countedDown).max().orElse(0);
+        return newest().orElse(0);
+    }
+
+    /** A log's first entry is zero, and comes before its first slot. */
+    OptionalLong newest() {
+        return entries(1).mapToLong(TableLog::countedDown).max();
     }
 
     /** Cheaper than {@link #highest}, which is a listing. */

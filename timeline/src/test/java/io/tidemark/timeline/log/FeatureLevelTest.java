@@ -1,10 +1,10 @@
 package io.tidemark.timeline.log;
 
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Since;

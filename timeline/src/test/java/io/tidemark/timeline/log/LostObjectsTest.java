@@ -1,13 +1,12 @@
 package io.tidemark.timeline.log;
 
-import io.tidemark.core.FeatureLevel;
-import io.tidemark.timeline.change.LevelRaised;
 import static io.tidemark.timeline.Fixtures.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.MemoryStore;
@@ -16,6 +15,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.store.wrapper.NearStore;
 import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.change.LevelRaised;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -120,7 +120,8 @@ class LostObjectsTest {
         assertThat(record(lead(store), "c")).isGreaterThan(latest);
     }
 
-    @Test void aWitnessThatIsGoneShowsALossToo() {
+    @Test
+    void aWitnessThatIsGoneShowsALossToo() {
         Sequencer sequencer = lead(store);
         scheduler.await(sequencer.submit(new LevelRaised(FeatureLevel.NEWEST), Duration.ZERO));
         Timeline paused = follower(store);
@@ -135,7 +136,8 @@ class LostObjectsTest {
         assertMisses(WITNESS, paused::freshAndWhole);
     }
 
-    @Test void aReaderThatWasAwayMissesSlotsThatItNeverSaw() {
+    @Test
+    void aReaderThatWasAwayMissesSlotsThatItNeverSaw() {
         Sequencer sequencer = lead(store);
         Timeline paused = follower(store);
         paused.fresh();

@@ -1,35 +1,36 @@
 package io.tidemark.timeline.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Named;
-import org.junit.jupiter.api.AutoClose;
-import org.pcollections.TreePMap;
-import java.time.Duration;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.timeline.Fixtures;
-import io.tidemark.timeline.change.Draft;
-import io.tidemark.timeline.change.Verdict;
-import io.tidemark.timeline.change.Change;
-import io.tidemark.timeline.change.FilesPacked;
-import io.tidemark.timeline.state.Provenance;
-import io.tidemark.timeline.change.SnapshotsFollowed;
-import io.tidemark.timeline.LargeTables;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.timeline.change.TableAltered;
-import io.tidemark.core.FeatureLevel;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.core.SystemScheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.Fixtures;
+import io.tidemark.timeline.LargeTables;
+import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Draft;
+import io.tidemark.timeline.change.FilesPacked;
+import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.change.TableAltered;
+import io.tidemark.timeline.change.Verdict;
+import io.tidemark.timeline.state.Provenance;
+import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.pcollections.TreePMap;
 
 /** Whatever the log takes, it gives back. */
 class ReadBackTest {
@@ -56,16 +57,25 @@ class ReadBackTest {
         Head replayed = reopened().fresh();
         assertThat(replayed.state().header().properties().equals(properties)).isTrue();
         reopened().log().keepOnlyACheckpoint(replayed);
-        assertThat(reopened().fresh().state().header().properties().equals(properties)).isTrue();
+        assertThat(reopened().fresh().state().header().properties().equals(properties))
+                .isTrue();
 
         ParquetSource file = new ParquetSource("file", 100, null, 10, 0, 10, new Binding(true, Map.of(3, text)));
         TableState loose = LargeTables.apply(
                 LargeTables.empty(),
                 LargeTables.followed(List.of(new SnapshotsFollowed.Added(file, new Provenance(1, ""))), List.of()));
-        new TableLog(store, "t2").writeCheckpoint(new Head(1, "", LargeTables.apply(loose, FilesPacked.of(loose, 0, 1))));
-        assertThat(new TableLog(store, "t2").readCheckpoint(1, scheduler).state().file(0).source().equals(file)).isTrue();
+        new TableLog(store, "t2")
+                .writeCheckpoint(new Head(1, "", LargeTables.apply(loose, FilesPacked.of(loose, 0, 1))));
+        assertThat(new TableLog(store, "t2")
+                        .readCheckpoint(1, scheduler)
+                        .state()
+                        .file(0)
+                        .source()
+                        .equals(file))
+                .isTrue();
 
-        new Namespaces(store, scheduler).update(all -> all.plus("n", text.length() < 1 << 19 ? properties : TreePMap.empty()));
+        new Namespaces(store, scheduler)
+                .update(all -> all.plus("n", text.length() < 1 << 19 ? properties : TreePMap.empty()));
         assertThat(new Namespaces(store, scheduler).all()).containsOnlyKeys("n");
     }
 
@@ -82,14 +92,16 @@ class ReadBackTest {
         }
         try (Sequencer sequencer = lead(FeatureLevel.NEWEST)) {
             assertThatThrownBy(() -> record(sequencer, new Unlisted())).hasMessageContaining("read back");
-            assertThat(record(sequencer, Fixtures.commit("a"))).isEqualTo(reopened().fresh().state().instant());
+            assertThat(record(sequencer, Fixtures.commit("a")))
+                    .isEqualTo(reopened().fresh().state().instant());
         }
     }
 
     @Test
     void soIsOneThatANodeOfTheTablesLevelCannotRead() {
         try (Sequencer sequencer = lead(4)) {
-            assertThatThrownBy(() -> record(sequencer, new TableAltered(null, Map.of("x".repeat(60_000), ""), List.of())))
+            assertThatThrownBy(() ->
+                            record(sequencer, new TableAltered(null, Map.of("x".repeat(60_000), ""), List.of())))
                     .hasMessageContaining("upgraded");
         }
     }
@@ -108,7 +120,12 @@ class ReadBackTest {
 
         log.writeCheckpoint(new Head(1, "", LargeTables.of(4, 2)), 1);
 
-        assertThat(new TableLog(store, "t1").readCheckpoint(1, scheduler).state().files().nextId()).isEqualTo(4);
+        assertThat(new TableLog(store, "t1")
+                        .readCheckpoint(1, scheduler)
+                        .state()
+                        .files()
+                        .nextId())
+                .isEqualTo(4);
     }
 
     private Sequencer lead(int level) {

@@ -1,13 +1,13 @@
 package io.tidemark.engine.cluster.panel;
 
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.Collections;
-import java.time.Duration;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Message;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,6 @@ final class Announcer {
             panel = dissolve(panel);
         }
         awaitForerunner(panel);
-        
     }
 
     /** A panel whose record was lost just before this process looked has its leases still. One of its seats is a server's. */
@@ -51,7 +50,8 @@ final class Announcer {
             return;
         }
         List<String> urls = servers.get();
-        if (!scheduler.map(urls, PARALLEL_CALLS, url -> calls.send(url, news)).stream().allMatch(Optional::isPresent)) {
+        if (!scheduler.map(urls, PARALLEL_CALLS, url -> calls.send(url, news)).stream()
+                .allMatch(Optional::isPresent)) {
             scheduler.sleep(Collections.max(List.of(Duration.ZERO, longest.minus(records.watchedFor()))));
         }
     }

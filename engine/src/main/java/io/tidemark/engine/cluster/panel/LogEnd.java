@@ -1,12 +1,12 @@
 package io.tidemark.engine.cluster.panel;
 
-import io.tidemark.core.Moment;
-import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.rpc.Message;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -95,10 +95,13 @@ public final class LogEnd {
         if (word == Word.LATEST) {
             return known;
         }
-        if (instant > known.state().instant() || known.state().header().level() < TableCreated.SUCCESSION_LEVEL || (word == Word.NONE && !isAlone(known))) {
+        if (instant > known.state().instant()
+                || known.state().header().level() < TableCreated.SUCCESSION_LEVEL
+                || (word == Word.NONE && !isAlone(known))) {
             return inStore(timeline::fresh);
         }
-        boolean justMissed = missedStore instanceof Moment last && last.age(scheduler).compareTo(STORE_PATIENCE) < 0;
+        boolean justMissed =
+                missedStore instanceof Moment last && last.age(scheduler).compareTo(STORE_PATIENCE) < 0;
         CompletableFuture<Head> reading = storeReadings.next();
         if (scheduler.awaitDone(reading, justMissed ? Duration.ZERO : STORE_PATIENCE)
                 && !(reading.isCompletedExceptionally()
@@ -272,7 +275,8 @@ public final class LogEnd {
             service.announcer.outlastLostPanel(new Message.Announce(tableId, slot));
         }
 
-    @Override public void published(Head head, byte[] batch) {
+        @Override
+        public void published(Head head, byte[] batch) {
             if (!service.storeIsNear) {
                 service.panelist.ownSlots().add(tableId, head, batch);
             }

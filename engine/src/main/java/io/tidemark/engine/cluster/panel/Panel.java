@@ -1,8 +1,8 @@
 package io.tidemark.engine.cluster.panel;
 
-import java.util.Optional;
 import io.tidemark.core.Scheduler;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,9 @@ record Panel(long generation, List<Seat> seats, @Nullable List<Seat> unsealed) {
         }
 
         Optional<String> machine() {
-            return life.indexOf('@') < 0 || life.endsWith("@") ? Optional.empty() : Optional.of(life.substring(life.indexOf('@')));
+            return life.indexOf('@') < 0 || life.endsWith("@")
+                    ? Optional.empty()
+                    : Optional.of(life.substring(life.indexOf('@')));
         }
     }
 
@@ -33,7 +35,11 @@ record Panel(long generation, List<Seat> seats, @Nullable List<Seat> unsealed) {
     }
 
     static boolean spanMachines(List<Seat> seats) {
-        return seats.stream().flatMap(seat -> seat.machine().stream()).distinct().count() > 1;
+        return seats.stream()
+                        .flatMap(seat -> seat.machine().stream())
+                        .distinct()
+                        .count()
+                > 1;
     }
 
     Panel next(List<Seat> nextSeats) {

@@ -1,7 +1,5 @@
 package io.tidemark.engine.cluster.panel;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Scheduler;
@@ -9,8 +7,10 @@ import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The panels in the store: {@code catalog/@panel/~G}. None is ever deleted, so one miss shows that a panel is the latest. */
 final class PanelRecords {

@@ -17,7 +17,6 @@ final class SeatLease {
     static final Duration LENGTH = Duration.ofMillis(1250);
     private static final Duration RENEWAL = Duration.ofMillis(400);
     private static final Duration KEPT_UNASKED = Duration.ofSeconds(45);
-    
 
     private record Checked(long generation, Moment at) {}
 
@@ -30,7 +29,6 @@ final class SeatLease {
     private volatile long askedNanos;
     private volatile Checked checked = new Checked(-1, new Moment(0, 0));
     private Panel read = Panel.NONE;
-    
 
     SeatLease(PanelRecords records, Scheduler scheduler, Lifetime lifetime, LongConsumer onReplaced) {
         this.records = records;
@@ -74,6 +72,6 @@ final class SeatLease {
             read = records.read(generation);
             return !read.seats().isEmpty();
         }
-        return  records.read(generation).equals(read);
+        return records.read(generation).equals(read);
     }
 }

@@ -1,11 +1,11 @@
 package io.tidemark.engine.cluster.panel;
 
-import java.util.Comparator;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.rpc.Message;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,8 @@ final class Seating {
         return present.stream()
                 .filter(seat -> !seat.server())
                 .findFirst()
-                .or(() -> callRoll(panel, candidates()).keySet().stream().max(Comparator.comparing(seat -> Panel.spanMachines(List.of(servers.getFirst(), seat)))))
+                .or(() -> callRoll(panel, candidates()).keySet().stream()
+                        .max(Comparator.comparing(seat -> Panel.spanMachines(List.of(servers.getFirst(), seat)))))
                 .map(second -> List.of(servers.getFirst(), second))
                 .orElse(List.of());
     }

@@ -1,8 +1,8 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.state.TableHeader;
-import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.Scheduler;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.state.TableHeader;
 
 /**
  * A table name that was seen to be free. Only one table can fill it, so a late request cannot fill it again.
@@ -14,7 +14,8 @@ public record FreeName(int generation, long firstInstant, String idEnding) {
     /** Every node reads the forerunner's level, even if this server has not heard so. */
     TableCreated creation(TableHeader header) {
         return new TableCreated(
-                firstInstant == 0 ? header : header.atLevel(Math.max(header.level(), TableCreated.SUCCESSION_LEVEL)), firstInstant);
+                firstInstant == 0 ? header : header.atLevel(Math.max(header.level(), TableCreated.SUCCESSION_LEVEL)),
+                firstInstant);
     }
 
     /** Each copy gets its own, since one that fails may leave a half-made table. */

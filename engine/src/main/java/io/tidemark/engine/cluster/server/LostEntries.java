@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
 import io.tidemark.timeline.log.Catalog;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds, by the live names, a table whose entry the catalog or the wake schedule has lost. */
@@ -54,7 +54,8 @@ final class LostEntries {
             Optional<Catalog.Entry> latest = host.liveNames().catalog().latest(name);
             if (isDropped(live)) {
                 names.remove(name, live.tableId());
-            } else if (latest.filter(entry -> entry.tableId().equals(live.tableId())).isEmpty()) {
+            } else if (latest.filter(entry -> entry.tableId().equals(live.tableId()))
+                    .isEmpty()) {
                 int generation = latest.map(entry -> entry.generation() + 1).orElse(0);
                 throw new DamagedObjectException(
                         Catalog.locationOf(name, generation),
@@ -101,8 +102,7 @@ final class LostEntries {
         if (kept == null
                 || kept.entries().size() <= MOST_NAMES_TO_LIST_EACH_TIME
                 || node.scheduler().since(kept.nanos()).compareTo(LONG_LIST_KEPT) > 0) {
-            kept = new Listing(
-                    names.entries(), node.scheduler().nanoTime());
+            kept = new Listing(names.entries(), node.scheduler().nanoTime());
             last = kept;
         }
         return kept.entries();

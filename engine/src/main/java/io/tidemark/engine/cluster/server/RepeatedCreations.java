@@ -16,7 +16,8 @@ record RepeatedCreations(Host host, HostedTables tables) {
         if (vacancy.generation() > 0) {
             caller.confirmCreation(name, vacancy.generation());
         }
-        return new FreeName(vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""));
+        return new FreeName(
+                vacancy.generation(), vacancy.firstInstant(), idEnding(caller).orElse(""));
     }
 
     TableState once(String name, Caller caller, Supplier<TableState> create) {

@@ -1,12 +1,12 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cleanup.StagedTables;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Command;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -83,7 +83,8 @@ record TableMaker(Host host, HostedTables tables) {
             String id = host.node().scheduler().uniqueName();
             host.logOf(id)
                     .create(
-                            vacancy.creation(new TableHeader(id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true)),
+                            vacancy.creation(new TableHeader(
+                                    id, name, new Schema(List.of(), List.of()), Retention.DEFAULT, true)),
                             host.node().scheduler().nowMillis());
             shutOut = catalog.claim(new Catalog.Entry(name, vacancy.generation(), id));
         } catch (TidemarkException e) {
@@ -112,7 +113,10 @@ record TableMaker(Host host, HostedTables tables) {
             throw exists(name);
         }
         DropsByName.deleteUnlessKept(host.node(), timeline);
-        return new FreeName(previous.get().generation() + 1, old.header().level() >= TableCreated.SUCCESSION_LEVEL ? old.instant() + 1 : 0, "");
+        return new FreeName(
+                previous.get().generation() + 1,
+                old.header().level() >= TableCreated.SUCCESSION_LEVEL ? old.instant() + 1 : 0,
+                "");
     }
 
     private static TidemarkException exists(String name) {

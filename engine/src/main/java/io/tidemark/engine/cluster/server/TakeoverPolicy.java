@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
@@ -10,6 +9,7 @@ import io.tidemark.engine.cluster.panel.LogEnd;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.Sequencer;
@@ -310,8 +310,13 @@ final class TakeoverPolicy {
         }
         NewDeletes newDeletes = new NewDeletes(host.node());
         leadership = Leadership.begin(
-                new Term(host.node(), sequencer, host.board(), new Lifetime(scheduler, sequencer.ended()), newDeletes::readBack),
- newDeletes,
+                new Term(
+                        host.node(),
+                        sequencer,
+                        host.board(),
+                        new Lifetime(scheduler, sequencer.ended()),
+                        newDeletes::readBack),
+                newDeletes,
                 timeline,
                 host.writes(),
                 host.imports(),
