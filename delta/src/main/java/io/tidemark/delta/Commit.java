@@ -1,6 +1,8 @@
 package io.tidemark.delta;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.delta.kernel.internal.util.FileNames;
 import io.tidemark.core.Origin;
 import io.tidemark.format.schema.Values;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -63,8 +66,22 @@ record Commit(
         }
     }
 
+    /** delta-rs writes a user's notes after its own fields, even under the same names. */
+    static final class Info {
+        private final ObjectNode fields = DeltaJson.MAPPER.createObjectNode();
+
+        @JsonAnySetter
+        void add(String name, JsonNode value) {
+            fields.putIfAbsent(name, value);
+        }
+
+        private Optional<Long> number(String name) {
+            return Optional.of(fields.path(name)).filter(JsonNode::isNumber).map(JsonNode::asLong);
+        }
+    }
+
     private record Line(
-            @Nullable JsonNode commitInfo,
+            @Nullable Info commitInfo,
             @Nullable Protocol protocol,
             @Nullable Metadata metaData) {}
 
@@ -77,13 +94,14 @@ record Commit(
                 lines.add(line);
             }
         });
-        JsonNode info = Objects.requireNonNullElseGet(last(lines, Line::commitInfo), DeltaJson.MAPPER::missingNode);
+        Info info = Objects.requireNonNullElseGet(last(lines, Line::commitInfo), Info::new);
         return new Commit(
                 mark,
                 file.etag(),
-                info.path("inCommitTimestamp")
-                        .asLong(info.path("timestamp").asLong(table.scheduler().nowMillis())),
-                Values.abbreviate(info.path("operation").asText("commit").toLowerCase(Locale.ROOT)),
+                info.number("inCommitTimestamp")
+                        .or(() -> info.number("timestamp"))
+                        .orElseGet(table.scheduler()::nowMillis),
+                Values.abbreviate(info.fields.path("operation").asText("commit").toLowerCase(Locale.ROOT)),
                 last(lines, Line::protocol),
                 last(lines, Line::metaData));
     }
@@ -96,7 +114,12 @@ record Commit(
         return mark.version;
     }
 
-    Commit defining(Protocol inForce, Metadata described) {
+    /** Such a commit gives the table another id. */
+    boolean replacesTheTable() {
+        return metadata != null && (operation.contains("replace") || operation.contains("restore"));
+    }
+
+    Commit defining(@Nullable Protocol inForce, @Nullable Metadata described) {
         return new Commit(mark, etag, timeMillis, operation, inForce, described);
     }
 

@@ -7,8 +7,10 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +24,11 @@ final class DeltaHead implements SourceHead {
     private final DeltaLog.Latest latest;
     private final List<Commit> commits;
     private final NameHistory names;
+
+    /** By the version that brought each, of those after the last one followed. */
+    private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
+
+    private final Set<Integer> displacedIds = new HashSet<>();
     private volatile @Nullable Long oldestVersion;
 
     /** @param commits those that a follower may take one by one, up to the latest */
@@ -32,6 +39,27 @@ final class DeltaHead implements SourceHead {
         this.names = names;
     }
 
+    private DeltaHead(DeltaHead look, List<Commit> commits, NameHistory before, TableState state, long followed) {
+        this.log = look.log;
+        this.latest = look.latest;
+        this.commits = commits;
+        Schema previous = state.schema();
+        for (Commit commit : commits) {
+            if (commit.version() > followed && commit.metadata() instanceof Commit.Metadata metadata) {
+                Schema schema = log.table().reading(metadata::columns).schema();
+                if (metadata.mapping().equals("none")) {
+                    NameHistory.displaced(previous.columns(), schema.columns()).forEach(displacedIds::add);
+                }
+                schemas.put(commit.version(), schema);
+                previous = schema;
+            }
+        }
+        SortedMap<Long, Schema> changes = new TreeMap<>(schemas);
+        changes.put(commits.getLast().version(), look.schema());
+        long oldest = state.snapshots().firstEntry().getValue().id();
+        this.names = before.through(look.uuid(), oldest, followed, state.schema(), changes);
+    }
+
     /**
      * REPLACE and RESTORE change a table's id, and a log that is put back to a backup keeps it. So the followed commit shows that
      * this is the same table, and the id only once that has been cleaned away.
@@ -39,40 +67,53 @@ final class DeltaHead implements SourceHead {
     @Override
     public SourceHead seenBy(TableState state) {
         Following following = Objects.requireNonNull(state.following());
-        Commit last = commits.getLast();
-        SortedMap<Long, Schema> changes = new TreeMap<>(Map.of(last.version(), schema()));
         if (!(following.position() instanceof SourceSnapshot position)) {
-            return new DeltaHead(log, latest, commits, NameHistory.NONE.through(uuid(), 0, 0, changes));
+            SortedMap<Long, Schema> first = new TreeMap<>(Map.of(current().id(), schema()));
+            NameHistory none = NameHistory.ofNewTable(state.header().level());
+            return new DeltaHead(log, latest, commits, none.through(uuid(), 0, 0, schema(), first));
         }
         NameHistory before = DeltaJson.read(following.noted().memory(), NameHistory.class);
         List<Commit> since = log.since(position.id(), latest);
         if (since.getFirst().version() > position.id()
-                ? !before.tableId().equals(uuid())
+                ? !before.tableId().equals(uuid()) && since.stream().noneMatch(Commit::replacesTheTable)
                 : !since.getFirst().mark().equals(Commit.Mark.parse(position.listing()))) {
             throw following.replaced();
         }
         boolean hole = since.getFirst().version() > position.id() + 1;
-        List<Commit> readable = honoured(hole ? log.readable(since, latest) : since);
-        for (Commit commit : readable) {
-            if (commit.version() > position.id() && commit.metadata() instanceof Commit.Metadata metadata) {
-                changes.put(
-                        commit.version(), log.table().reading(metadata::columns).schema());
-            }
-        }
-        long oldest = state.snapshots().firstEntry().getValue().id();
-        return new DeltaHead(log, latest, readable, before.through(uuid(), oldest, position.id(), changes));
+        return new DeltaHead(this, honoured(hole ? log.readable(since, latest) : since), before, state, position.id());
+    }
+
+    @Override
+    public Optional<Schema> schemaOf(SourceSnapshot snapshot) {
+        return Optional.ofNullable(schemas.floorEntry(snapshot.id())).map(Map.Entry::getValue);
+    }
+
+    @Override
+    public boolean retypesADroppedField() {
+        return names.retypesADroppedField(schema());
+    }
+
+    @Override
+    public Set<Integer> displacedIds() {
+        return displacedIds;
+    }
+
+    @Override
+    public boolean tiesVectorsToEntries() {
+        return true;
     }
 
     /** Less the versions that had a feature which we cannot honour. */
     private static List<Commit> honoured(List<Commit> commits) {
         List<Commit> kept = new ArrayList<>();
-        boolean honoured = true;
+        Protocol protocol = null;
+        Commit.Metadata unreported = null;
         for (Commit commit : commits) {
-            honoured = commit.protocol() instanceof Protocol protocol
-                    ? protocol.objection().isEmpty()
-                    : honoured;
-            if (honoured) {
-                kept.add(commit);
+            protocol = commit.protocol() == null ? protocol : commit.protocol();
+            unreported = commit.metadata() == null ? unreported : commit.metadata();
+            if (protocol == null || protocol.objection().isEmpty()) {
+                kept.add(commit.defining(protocol, unreported));
+                unreported = null;
             }
         }
         return kept;
@@ -125,11 +166,16 @@ final class DeltaHead implements SourceHead {
 
     @Override
     public String layout(boolean spelled) {
+        return layoutWith(names.exactPaths());
+    }
+
+    private String layoutWith(boolean exactPaths) {
         return new DeltaLayout(
                         log.table().place(),
                         latest.metadata().mapping().equals("id")
                                 ? latest.columns().storedNames()
-                                : null)
+                                : null,
+                        exactPaths)
                 .text();
     }
 
@@ -159,7 +205,7 @@ final class DeltaHead implements SourceHead {
     /** Without the commit's time, which differs between servers if its writer gave none. */
     @Override
     public String mark() {
-        return SourceHead.digest(List.of(uuid(), current().listing(), schema(), unreadable(), layout(true)));
+        return SourceHead.digest(List.of(uuid(), current().listing(), schema(), unreadable(), layoutWith(false)));
     }
 
     @Override
@@ -172,10 +218,10 @@ final class DeltaHead implements SourceHead {
         return version >= oldest;
     }
 
-    /** A commit says what it changed, so nothing of the one before is needed. */
+    /** Once that commit is gone, nothing shows that the next one continues it, and not one of a log that was put back. */
     @Override
     public boolean stillHas(SourceSnapshot followed) {
-        return true;
+        return commits.getFirst().version() <= followed.id();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.delta;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.parquet.Binding;
@@ -19,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * What a worker needs to read a table's files.
  *
  * @param storedNames by Parquet's field id, if the table finds its fields by those
+ * @param exactPaths see {@link NameHistory}
  */
-record DeltaLayout(String place, @Nullable Map<Integer, String> storedNames) {
+record DeltaLayout(
+        String place,
+        @Nullable Map<Integer, String> storedNames,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exactPaths) {
     private static final String PREFIX = "delta ";
 
     static boolean isOne(String layout) {

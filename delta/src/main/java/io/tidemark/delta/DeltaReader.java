@@ -65,7 +65,7 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
         List<SourceFile> files = new ArrayList<>();
         table.reading(() -> new VersionParts(table)
                 .read(part)
-                .flatMap(add -> add.entries(table).stream())
+                .flatMap(add -> add.entries(table, layout.exactPaths()).stream())
                 .allMatch(file -> files.add(file) && goesOn.test(file)));
         return files;
     }
@@ -84,7 +84,7 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
             Kernel whole = new Kernel(table, log, 0, 1);
             (byRows ? new Kernel(table, log, share, shares) : whole).replay(listed.version(), (add, fromParquet) -> {
                 if ((byRows && fromParquet) || Math.floorMod(add.getPath().hashCode(), shares) == share) {
-                    List<SourceFile> entries = actionOf(add).entries(table);
+                    List<SourceFile> entries = actionOf(add).entries(table, layout.exactPaths());
                     List<SourceFile> vector = entries.subList(1, entries.size());
                     deletes.addAll(vector);
                     data.add(entries.getFirst());
@@ -95,7 +95,9 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
                 deletes.clear();
                 whole.replay(listed.version(), (add, _) -> {
                     if (add.getDeletionVector().isPresent()) {
-                        deletes.add(actionOf(add).entries(table).getLast());
+                        deletes.add(actionOf(add)
+                                .entries(table, layout.exactPaths())
+                                .getLast());
                     }
                 });
             }
@@ -144,7 +146,7 @@ record DeltaReader(TableFolder table, DeltaLayout layout) implements SourceReade
     /** A file that one commit removes and adds only gets another vector. */
     private List<SourceFile> entries(Map<String, FileAction> actions, Map<String, FileAction> opposites) {
         return actions.values().stream()
-                .flatMap(action -> action.entries(table).stream()
+                .flatMap(action -> action.entries(table, layout.exactPaths()).stream()
                         .skip(
                                 opposites.get(action.name()) instanceof FileAction other
                                                 && other.partition().equals(action.partition())

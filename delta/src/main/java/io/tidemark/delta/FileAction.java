@@ -1,15 +1,19 @@
 package io.tidemark.delta;
 
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.timeline.state.Provenance;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,8 @@ record FileAction(
         @Nullable StoredVector deletionVector) {
     /** The log has the count only among its statistics, and the footer decides anyway. */
     private static final long SOME_ROWS = 1;
+
+    private static final Pattern ESCAPE = Pattern.compile("%[0-9a-fA-F]{2}");
 
     /** A line of a commit, or a row of a checkpoint. */
     record Line(
@@ -46,9 +52,21 @@ record FileAction(
                         : "\0" + deletionVector.descriptor().getUniqueId());
     }
 
-    /** The same for two spellings of one absolute path, but as in Spark not for a relative one. */
+    /** As in Spark, the same for two schemes of one absolute path, but not for a relative one, nor for other escapes. */
     String name() {
-        return path.getAuthority() == null ? path.getPath() : "//" + path.getAuthority() + path.getPath();
+        return path.getAuthority() == null ? escapedPath() : "//" + path.getAuthority() + escapedPath();
+    }
+
+    private String escapedPath() {
+        String text = Objects.requireNonNull(path.getRawPath(), () -> path + " is not a path");
+        return ESCAPE.matcher(text).replaceAll(escape -> escape.group().toUpperCase(Locale.ROOT));
+    }
+
+    private long spelling(boolean exactPaths) {
+        long escapes = exactPaths && escapedPath().contains("%")
+                ? KeyHash.of(escapedPath().getBytes(StandardCharsets.UTF_8))
+                : 0;
+        return 2 * escapes + (TableFolder.isAbsolute(path) ? 1 : 0);
     }
 
     /** By column id. Empty text stands for null, as it does in the log. */
@@ -62,17 +80,12 @@ record FileAction(
     }
 
     /** The data file, and then its vector if it has one. */
-    List<SourceFile> entries(TableFolder table) {
+    List<SourceFile> entries(TableFolder table, boolean exactPaths) {
         Map<Integer, String> values = partition();
         String partition =
                 values.values().stream().map(text -> text.length() + ":" + text).collect(Collectors.joining());
         SourceFile data = new SourceFile(
-                table.locate(path),
-                size,
-                SOME_ROWS,
-                new Provenance(0, partition, TableFolder.isAbsolute(path) ? 1 : 0),
-                values,
-                null);
+                table.locate(path), size, SOME_ROWS, new Provenance(0, partition, spelling(exactPaths)), values, null);
         return deletionVector == null ? List.of(data) : List.of(data, deletionVector.entry(table, data));
     }
 }

@@ -1,5 +1,10 @@
 package io.tidemark.delta;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.tidemark.core.FeatureLevel;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Types;
@@ -14,18 +19,55 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Which field each name meant in the retained versions. A follower stores it, since the log could tell only by all their commits.
  *
  * @param tableId Delta's, which a replacement changes
  * @param meanings by the first version that had them: the ids of the fields, by their paths
+ * @param dropped by id, the types of the fields that only retained versions have. Earlier releases kept none.
+ * @param exactPaths whether the table's files are told apart by their escapes too, which is fixed when its following begins
  */
-record NameHistory(String tableId, NavigableMap<Long, Map<String, Integer>> meanings) {
-    static final NameHistory NONE = new NameHistory("", Collections.emptyNavigableMap());
+record NameHistory(
+        String tableId,
+        NavigableMap<Long, Map<String, Integer>> meanings,
 
-    /** @param changes the schemas that came after {@code followed}, by version */
-    NameHistory through(String id, long oldest, long followed, SortedMap<Long, Schema> changes) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, String> dropped,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean exactPaths) {
+    static final NameHistory NONE = ofNewTable(FeatureLevel.FIRST);
+
+    private static final int LEVEL_OF_EXACT_PATHS = 5;
+
+    static NameHistory ofNewTable(int level) {
+        return new NameHistory("", Collections.emptyNavigableMap(), Map.of(), level >= LEVEL_OF_EXACT_PATHS);
+    }
+
+    /**
+     * With no mapping an id goes with a name, so a field that was renamed leaves its id to the one that has its first name.
+     *
+     * @param now fields of a table with no mapping
+     */
+    static Stream<Integer> displaced(List<Column> before, List<Column> now) {
+        Map<Integer, Column> byId = now.stream().collect(Collectors.toMap(Column::id, field -> field));
+        Set<String> names = now.stream().map(Column::name).collect(Collectors.toSet());
+        return before.stream().flatMap(old -> {
+            if (!(byId.get(old.id()) instanceof Column heir)) {
+                return Stream.empty();
+            }
+            return !heir.name().equals(old.name()) && names.contains(old.name())
+                    ? SourceHead.fieldsIn(List.of(old)).map(Column::id)
+                    : displaced(Types.children(old.type()), Types.children(heir.type()));
+        });
+    }
+
+    /**
+     * @param held the table's columns
+     * @param changes the schemas that came after {@code followed}, by version, and the latest
+     */
+    NameHistory through(String id, long oldest, long followed, Schema held, SortedMap<Long, Schema> changes) {
         long first = Objects.requireNonNullElse(meanings.floorKey(oldest), oldest);
         NavigableMap<Long, Map<String, Integer>> all = new TreeMap<>(meanings.subMap(first, true, followed, true));
         changes.forEach((version, schema) -> {
@@ -34,7 +76,37 @@ record NameHistory(String tableId, NavigableMap<Long, Map<String, Integer>> mean
                 all.put(version, ids);
             }
         });
-        return new NameHistory(id, all);
+        Map<Integer, String> gone = new TreeMap<>(dropped);
+        Set<Integer> present = typesOf(changes.lastEntry().getValue()).keySet();
+        // One that has come back is forgotten only once the table has it, and so has acted on its type.
+        typesOf(held).keySet().stream().filter(present::contains).forEach(gone::remove);
+        Stream.concat(Stream.of(held), changes.values().stream())
+                .flatMap(schema -> typesOf(schema).entrySet().stream())
+                .filter(field -> !present.contains(field.getKey()))
+                .forEach(field -> gone.merge(
+                        field.getKey(), field.getValue(), (one, other) -> one.equals(other) ? one : "several"));
+        if (!gone.isEmpty()) {
+            gone.keySet()
+                    .retainAll(all.values().stream()
+                            .flatMap(ids -> ids.values().stream())
+                            .collect(Collectors.toSet()));
+        }
+        return new NameHistory(id, all, gone, exactPaths);
+    }
+
+    boolean retypesADroppedField(Schema now) {
+        return typesOf(now).entrySet().stream()
+                .anyMatch(
+                        field -> dropped.get(field.getKey()) instanceof String then && !then.equals(field.getValue()));
+    }
+
+    private static Map<Integer, String> typesOf(Schema schema) {
+        return SourceHead.fieldsIn(schema.columns())
+                .collect(Collectors.toMap(
+                        Column::id,
+                        field -> field.type().nested()
+                                ? field.type().getClass().getSimpleName()
+                                : field.type().toString()));
     }
 
     Optional<Set<String>> reusedSince(long version, Schema now) {

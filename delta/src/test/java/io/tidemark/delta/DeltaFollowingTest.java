@@ -17,6 +17,7 @@ import io.tidemark.engine.cluster.server.Membership;
 import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
+import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -26,6 +27,7 @@ import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceReader;
 import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
@@ -36,6 +38,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.timeline.change.IndexPlanned;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceName;
@@ -223,6 +226,90 @@ class DeltaFollowingTest {
         try (Answer answer = server.reader("t").scan(ReadOptions.LATEST)) {
             assertThat(answer.next()[0]).isEqualTo(3);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFieldThatIsRetypedAtAnyDepthOrAfterADropExpiresItsEarlierVersionsOnly(boolean droppedBetween) {
+        commit(metadata("first", withField("timestamp")));
+        follow();
+        commit(droppedBetween ? metadata("first") : madeAt(1));
+        followedVersions();
+        whileStopped(() -> {
+            commit(madeAt(2));
+            commit(metadata("first", withField("long")));
+            commit(madeAt(3));
+        });
+        assertThat(followedVersions()).doesNotContain(1L).endsWith(4L, 5L);
+    }
+
+    @Test
+    void aVersionWhoseRetypingWasUndoneIsLeftOut() {
+        follow();
+        whileStopped(() -> {
+            commit(metadata("first", SCHEMA.replace("timestamp", "string")));
+            commit(metadata("first"));
+        });
+        assertThat(followedVersions()).containsExactly(0L, 2L);
+    }
+
+    @Test
+    void anIndexDoesNotPassToTheColumnThatGetsItsId() {
+        follow();
+        server.execute("t", new CreateIndex(new IndexPlanned("request", "id", List.of("id"), Layout.HASH, 0)));
+        await().until(() -> server.table("t").index("id").ready());
+        String renamed = SCHEMA.replace("{\"name\":\"id\",", """
+                {"name":"old_id","type":"integer","metadata":{"delta.columnMapping.physicalName":"id"}},
+                {"name":"id","metadata":{"delta.columnMapping.physicalName":"col-1"},""");
+        commit(metadata("first", renamed)
+                .replace("\"configuration\":{}", "\"configuration\":{\"delta.columnMapping.mode\":\"name\"}"));
+        followedVersions();
+        assertThat(server.table("t").index("id").ready()).isTrue();
+        commit(metadata("first", renamed));
+        followedVersions();
+        assertThat(server.table("t").index("id").maintained()).isFalse();
+    }
+
+    @Test
+    void aRemovalWithOtherEscapesRemovesNothing() {
+        write("ü", 3);
+        commit(action("add", "ü"));
+        follow();
+        commit(action("remove", "%C3%BC"));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
+        assertThat(server.source("t").differsFrom(2)).contains(false);
+    }
+
+    @Test
+    void aUsersNoteDoesNotMoveACommitInTime() {
+        commit("{\"commitInfo\":{\"timestamp\":5000,\"timestamp\":5,\"inCommitTimestamp\":\"7\"}}");
+        assertThat(sources(store).look(SourceName.ofDelta(PLACE)).current().timeMillis())
+                .isEqualTo(5_000);
+    }
+
+    @Test
+    void aLogThatWasPutBackAndThenCleanedIsComparedWhole() {
+        IntStream.of(3, 4).forEach(id -> write("f" + id, id));
+        commit(action("add", "f3"));
+        follow();
+        whileStopped(() -> {
+            version--;
+            commit(action("add", "f4"));
+            commit(madeAt(1));
+            checkpoint(List.of("a", "f4"), false);
+            cleanLog();
+        });
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 4);
+    }
+
+    @Test
+    void aFileThatIsListedTwiceWithTwoVectorsIsRefused() {
+        commit(action("remove", "a"), action("add", "a", 1));
+        follow();
+        commit(action("remove", "a"), action("add", "a", 1, 2));
+        assertThatThrownBy(() -> column("id"))
+                .hasMessageContaining("twice")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
     }
 
     @Test
@@ -612,6 +699,11 @@ class DeltaFollowingTest {
                         with.apply(reader),
                         "writerFeatures",
                         with.apply(writer))));
+    }
+
+    private static String withField(String type) {
+        return SCHEMA.replace("]}", """
+                ,{"name":"scan","type":{"type":"struct","fields":[{"name":"time","type":"%s"}]}}]}""".formatted(type));
     }
 
     private static String madeAt(long millis) {

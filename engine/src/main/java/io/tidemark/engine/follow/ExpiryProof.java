@@ -9,7 +9,8 @@ import java.util.List;
  * Shows that a followed table's earlier instants must expire before their time. Only the class that gathers a kind's evidence
  * can make it.
  */
-abstract sealed class ExpiryProof permits RemovalInquiry.Gone, SourceChecks.Unconfirmed, Mirror.Retaken {
+abstract sealed class ExpiryProof
+        permits RemovalInquiry.Gone, SourceChecks.Unconfirmed, Mirror.Retaken, OutdatedSnapshots.Outdated {
     private final Cleaned expiry;
 
     ExpiryProof(long oldestKept, TableState state) {

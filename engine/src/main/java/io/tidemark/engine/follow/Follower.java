@@ -9,11 +9,14 @@ import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.Sources;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.FollowingTroubled;
 import io.tidemark.timeline.change.SchemaFollowed;
 import io.tidemark.timeline.change.SourceCompared;
 import io.tidemark.timeline.change.SourceNoted;
 import io.tidemark.timeline.state.Following;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,13 +76,14 @@ public final class Follower {
     private final SharedRuns<Reached> runs;
     private final SourceChecks checks;
     private final ReusedNames reusedNames;
+    private final OutdatedSnapshots outdated;
     private final FileRoom room;
     private final Rhythm rhythm;
     private final BooleanSupplier hasName;
     private final AtomicBoolean started = new AtomicBoolean();
     private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
-    private boolean retyped;
+
     private volatile long caughtUpNanos;
     private volatile boolean retakeWanted;
     private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
@@ -110,6 +115,7 @@ public final class Follower {
                 term.scheduler(), term.settings(), term.state().following() == null ? TableState.UNBORN : term.state());
         this.room = room;
         this.reusedNames = new ReusedNames(term);
+        this.outdated = new OutdatedSnapshots(term);
         this.term = term;
         this.runs = new SharedRuns<>(term.scheduler(), this::run);
         this.checks = new SourceChecks(term, this::mend);
@@ -428,14 +434,19 @@ public final class Follower {
         meanwhile.putAll(notes.unreadable());
         note(new Following.Notes(notes.memory(), meanwhile));
         reusedNames.expect(head);
-        if (!head.schema().equals(term.state().schema())) {
-            retyped |= Retyping.between(term.state().schema(), head);
+        if (!head.schema().equals(term.state().schema()) || !head.displacedIds().isEmpty()) {
+            if (following().position() != null
+                    && (head.retypesADroppedField()
+                            || Retyping.between(term.state().schema(), head))) {
+                outdated.addAllFollowed();
+            }
+            dropIfIndexed(head.displacedIds());
             term.record(new SchemaFollowed(head.schema()));
         }
         note(notes);
         new NestedIncludes(term).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term, room);
+            mirror = new Mirror(term, room, outdated);
         }
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);
@@ -469,15 +480,28 @@ public final class Follower {
             mirror.mend(head, census.entries(head), findings.replaced());
             toMend = null;
         }
+        outdated.expire();
         reusedNames.settle(head);
-        if (retyped) {
-            mirror.expireEarlierSnapshots();
-            retyped = false;
-        }
         if (retakeWanted) {
             retakeWanted = false;
             mirror.retakeChangedFiles(head);
         }
+    }
+
+    /** An index knows its field by the id, so it fails as after a drop, and does not pass to the field that gets that id. */
+    private void dropIfIndexed(Set<Integer> fieldIds) {
+        Set<Integer> roots = term.state().indexes().values().stream()
+                .filter(Index::maintained)
+                .flatMap(index -> index.spec().terms().fields().stream())
+                .filter(field -> fieldIds.contains(field.id()))
+                .map(Column::rootId)
+                .collect(Collectors.toSet());
+        Map<Boolean, List<Column>> dropped = term.state().schema().columns().stream()
+                .collect(Collectors.partitioningBy(column -> roots.contains(column.id())));
+        Map<String, String> unreadable = new TreeMap<>(following().noted().unreadable());
+        dropped.getOrDefault(true, List.of()).forEach(column -> unreadable.put(column.name(), "it is being replaced"));
+        note(new Following.Notes(following().noted().memory(), unreadable));
+        term.record(new SchemaFollowed(new Schema(dropped.getOrDefault(false, List.of()), List.of())));
     }
 
     private void note(Following.Notes notes) {

@@ -67,6 +67,7 @@ final class Mirror {
     private final IndexedDeletes indexedDeletes;
     private final DoubtedDeletes doubts = new DoubtedDeletes();
     private final PassingOver passing;
+    private final OutdatedSnapshots outdated;
 
     /** Kept until a round is recorded, so that one that has to start again does not read them all again. */
     private final Map<SourceFile.Key, ParquetSource> footers = new HashMap<>();
@@ -88,7 +89,8 @@ final class Mirror {
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
-    Mirror(Term term, FileRoom room) {
+    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated) {
+        this.outdated = outdated;
         this.room = room;
         this.term = term;
         this.workers = new Workers(term);
@@ -186,7 +188,24 @@ final class Mirror {
     }
 
     private List<Turn> pendingAfter(SourceHead head) {
-        return new ArrayList<>(new Lineage(head, term.state()).pending());
+        return withTodaysTypes(head, new Lineage(head, term.state()).pending());
+    }
+
+    /** Every snapshot is read with today's columns, so one whose values those would change is left out. */
+    private List<Turn> withTodaysTypes(SourceHead head, List<Turn> turns) {
+        List<Turn> kept = new ArrayList<>();
+        boolean gap = false;
+        for (Turn turn : turns) {
+            boolean retyped = turn.snapshot().id() != head.current().id()
+                    && head.schemaOf(turn.snapshot())
+                            .map(then -> Retyping.between(then, head))
+                            .orElseGet(outdated::any);
+            if (!retyped) {
+                kept.add(gap ? turn.withGap() : turn);
+            }
+            gap = retyped;
+        }
+        return kept;
     }
 
     /** Beginning with the snapshot that the table is at, if the source still has it. */
@@ -195,7 +214,7 @@ final class Mirror {
         List<Turn> pending = pendingAfter(head);
         (pending.isEmpty() ? Optional.of(head.current()) : head.find(last.id()))
                 .ifPresent(again -> pending.addFirst(new Turn(again, last.timeMillis(), false)));
-        return pending;
+        return withTodaysTypes(head, pending);
     }
 
     /** For a table that has reached the current snapshot. */
@@ -496,12 +515,12 @@ final class Mirror {
         if (outgrowsHeap(List.of(difference))) {
             throw room.refuse("follow a snapshot that has more files");
         }
-        try (RoundPin pin = new RoundPin(term, false)) {
-            follow(head, List.of(turn), List.of(difference), true, stagedPages, pin);
-        }
         boolean again = position != null && position.id() == snapshot.id();
         if (!rebound.isEmpty() || (otherRules && again && !removed.isEmpty())) {
-            expireEarlierSnapshots();
+            outdated.addAllFollowed();
+        }
+        try (RoundPin pin = new RoundPin(term, false)) {
+            follow(head, List.of(turn), List.of(difference), true, stagedPages, pin);
         }
     }
 
@@ -512,7 +531,7 @@ final class Mirror {
         }
     }
 
-    void expireEarlierSnapshots() {
+    private void expireEarlierSnapshots() {
         new Retaken(term.state()).expire(term);
     }
 
@@ -534,6 +553,9 @@ final class Mirror {
                     differences.get(i),
                     file -> Objects.requireNonNull(footers.get(file.key())));
             previousId = turn.snapshot().id();
+        }
+        if (complete && head.tiesVectorsToEntries()) {
+            round.requireOneEntryForEachVector();
         }
         if (round.deletions().isEmpty()
                 && !(complete

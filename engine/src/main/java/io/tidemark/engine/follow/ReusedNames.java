@@ -1,7 +1,12 @@
 package io.tidemark.engine.follow;
 
+import static io.tidemark.timeline.state.Following.NEW_COLUMNS;
+import static io.tidemark.timeline.state.Following.OTHER_VALUES;
+import static io.tidemark.timeline.state.Following.PENDING;
+
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.NamesReused;
 import io.tidemark.timeline.state.Following;
@@ -10,6 +15,7 @@ import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * that one by such a name must fail.
  */
 final class ReusedNames {
-    /** Until the table has caught up, and the instant is known. */
-    private static final long ANY = Long.MAX_VALUE;
-
     private final Term term;
     private @Nullable Schema notedSchema;
     private long notedThrough;
@@ -43,7 +46,8 @@ final class ReusedNames {
         }
         Map<String, Reuse> names = stillNamed(following, head.schema());
         if (!head.schema().equals(state.schema())) {
-            head.namesEverReused().forEach(name -> names.putIfAbsent(name, new Reuse(idOf(name, head), ANY, ANY)));
+            head.namesEverReused()
+                    .forEach(name -> names.putIfAbsent(name, new Reuse(idOf(name, head), PENDING, PENDING)));
         }
         if (position.id() != head.current().id() && !head.namesEverReused().isEmpty()) {
             new Lineage(head, state)
@@ -54,11 +58,20 @@ final class ReusedNames {
                                     .flatMap(Set::stream))
                             .forEach(name -> names.merge(
                                     name,
-                                    new Reuse(idOf(name, head), ANY, ANY),
-                                    (old, _) -> new Reuse(old.columnId(), old.noticedAt(), ANY)));
+                                    new Reuse(idOf(name, head), PENDING, PENDING),
+                                    (old, _) -> new Reuse(old.columnId(), old.noticedAt(), PENDING)));
         }
         // Until the new columns are recorded, the notes on the old ones are needed too.
-        following.reuses().forEach(names::putIfAbsent);
+        for (Column column : state.schema().columns()) {
+            if (following.reuseOf(column) instanceof Reuse old
+                    && names.putIfAbsent(column.name(), old) instanceof Reuse coming
+                    && coming.columnId() != column.id()) {
+                names.put(Following.keyOfDisplaced(column.id()), old);
+            }
+        }
+        if (position.id() != head.current().id() && !head.schema().equals(state.schema())) {
+            names.put(NEW_COLUMNS, new Reuse(0, PENDING, PENDING));
+        }
         record(names);
     }
 
@@ -71,7 +84,7 @@ final class ReusedNames {
         Map<String, Reuse> before = stillNamed(Objects.requireNonNull(state.following()), head.schema());
         Map<String, Reuse> names = new TreeMap<>(before);
         names.values()
-                .removeIf(reuse -> reuse.lastSnapshot() == ANY
+                .removeIf(reuse -> reuse.lastSnapshot() == PENDING
                         || reuse.lastSnapshot() < state.snapshots().firstKey());
         long from = head.schema().equals(notedSchema) && names.size() == before.size() ? notedThrough : -1;
         if (from < state.snapshots().lastKey() && !head.namesEverReused().isEmpty()) {
@@ -91,15 +104,23 @@ final class ReusedNames {
                 }
             }
         }
+        if (reuses().get(NEW_COLUMNS) instanceof Reuse change && change.noticedAt() == PENDING) {
+            names.put(NEW_COLUMNS, new Reuse(0, state.snapshots().lastKey(), 0));
+        }
         record(names);
         notedSchema = head.schema();
         notedThrough = state.snapshots().lastKey();
     }
 
     private void record(Map<String, Reuse> names) {
-        if (!names.equals(Objects.requireNonNull(term.state().following()).reuses())) {
+        List.of(NEW_COLUMNS, OTHER_VALUES).forEach(key -> names.computeIfAbsent(key, reuses()::get));
+        if (!names.equals(reuses())) {
             term.record(new NamesReused(names));
         }
+    }
+
+    private Map<String, Reuse> reuses() {
+        return Objects.requireNonNull(term.state().following()).reuses();
     }
 
     private static Map<String, Reuse> stillNamed(Following following, Schema schema) {

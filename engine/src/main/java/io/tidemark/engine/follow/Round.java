@@ -83,6 +83,17 @@ final class Round {
         liveAfter.add(live);
     }
 
+    /** Deletes find their file by its name, so two entries of one name would each get the other's too. */
+    void requireOneEntryForEachVector() {
+        for (Deletion deletion : deletions) {
+            if (deletion.file().referenced() instanceof String name
+                    && live.named(name).count() > 1) {
+                throw ErrorCode.INVALID.error("The source lists " + Provenance.locationIn(name)
+                        + " twice, with different deletion vectors. Rewrite that file, or restore an earlier version.");
+            }
+        }
+    }
+
     /** Removes a file in the last step and adds it again, with no dead rows. Returns its new id. */
     long renew(long id) {
         Target old = target(id, null);

@@ -1,7 +1,9 @@
 package io.tidemark.engine.source;
 
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** A source's metadata, as one look at its catalog found it. */
 public interface SourceHead {
@@ -44,6 +47,32 @@ public interface SourceHead {
     /** Whether files of one type are read as the other, beyond the widenings that every format has. */
     default boolean widens(Type from, Type to) {
         return false;
+    }
+
+    /** The columns that a snapshot was made with. Empty if they are unknown, or those of the last one followed. */
+    default Optional<Schema> schemaOf(SourceSnapshot snapshot) {
+        return Optional.empty();
+    }
+
+    /** Whether a field that the table lacks has come back under its id, with another type than in some retained snapshot. */
+    default boolean retypesADroppedField() {
+        return false;
+    }
+
+    /** The ids that have passed to another field since the last snapshot followed. */
+    default Set<Integer> displacedIds() {
+        return Set.of();
+    }
+
+    /** Whether a deletion vector belongs to one entry of the list of files, and not to every entry of its path. */
+    default boolean tiesVectorsToEntries() {
+        return false;
+    }
+
+    /** These, and the fields in them at any depth. */
+    static Stream<Column> fieldsIn(List<Column> columns) {
+        return columns.stream()
+                .flatMap(column -> Stream.concat(Stream.of(column), fieldsIn(Types.children(column.type()))));
     }
 
     /** With no key, and with every column optional, since the source may make it so at any time. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a Hive metastore where a table's metadata is. That is one call, for which Hive's own client would bring all of Hadoop. */
 record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
     private static final int TIMEOUT_MILLIS = 8_000;
+    private static final String CATALOG = "metastore.catalog.default";
 
     /** The fields of the reply, by Thrift's ids: the result's table's parameters, and the messages of two exceptions. */
     private static final String PARAMETERS = "/0/1/9/";
@@ -39,6 +40,11 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
     static boolean hasOwnClient() {
         return HiveMetastore.class.getResource("/" + CatalogUtil.ICEBERG_CATALOG_HIVE.replace('.', '/') + ".class")
                 != null;
+    }
+
+    /** Which of a metastore's catalogs the properties choose, or null for its default one. */
+    static @Nullable String catalogIn(Map<String, String> properties) {
+        return properties.getOrDefault("hadoop." + CATALOG, properties.get(CATALOG));
     }
 
     TableMetadata load(TableIdentifier table, @Nullable TableMetadata last) {
@@ -77,13 +83,17 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
                 failure);
     }
 
-    private static Map<String, String> ask(TProtocol wire, TableIdentifier table) throws TException {
+    private Map<String, String> ask(TProtocol wire, TableIdentifier table) throws TException {
         wire.writeMessageBegin(new TMessage("get_table_req", TMessageType.CALL, 1));
         wire.writeFieldBegin(new TField("req", TType.STRUCT, (short) 1));
         wire.writeFieldBegin(new TField("dbName", TType.STRING, (short) 1));
         wire.writeString(table.namespace().toString());
         wire.writeFieldBegin(new TField("tblName", TType.STRING, (short) 2));
         wire.writeString(table.name());
+        if (catalogIn(properties) instanceof String catalog) {
+            wire.writeFieldBegin(new TField("catName", TType.STRING, (short) 4));
+            wire.writeString(catalog);
+        }
         wire.writeFieldStop();
         wire.writeFieldStop();
         wire.getTransport().flush();

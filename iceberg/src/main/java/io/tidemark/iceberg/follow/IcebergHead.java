@@ -49,6 +49,18 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
     }
 
     @Override
+    public Optional<Schema> schemaOf(SourceSnapshot snapshot) {
+        return Optional.ofNullable(metadata.snapshot(snapshot.id()))
+                .map(org.apache.iceberg.Snapshot::schemaId)
+                .map(metadata.schemasById()::get)
+                .or(() -> Optional.of(metadata.schema())
+                        .filter(_ -> metadata.schemas().size() == 1))
+                .map(then -> then.schemaId() == metadata.currentSchemaId()
+                        ? schema()
+                        : new Schema(SourceColumns.of(then).readable(), List.of()));
+    }
+
+    @Override
     public Map<String, String> unreadable() {
         return columns.unreadable();
     }

@@ -74,7 +74,8 @@ final class SourceCatalog implements AutoCloseable {
     TableMetadata load(SourceName source) {
         TableIdentifier table = identifierOf(source);
         if (isOfType(properties, CatalogUtil.ICEBERG_CATALOG_TYPE_HIVE, CatalogUtil.ICEBERG_CATALOG_HIVE)
-                && !HiveMetastore.hasOwnClient()) {
+                // Iceberg's client takes the choice of a catalog only from Hadoop's own files.
+                && (!HiveMetastore.hasOwnClient() || HiveMetastore.catalogIn(properties) != null)) {
             TableMetadata metadata = new HiveMetastore(properties, io).load(table, lastFromHive.get(table));
             lastFromHive.put(table, metadata);
             return metadata;

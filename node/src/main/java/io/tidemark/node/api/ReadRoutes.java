@@ -61,8 +61,9 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 exchange.query("after"));
         ReadMemory.reserveScan(exchange, target.stateFor(options), reply.format(), options);
         Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
-        try (Answer answer = read(target, options, maxLag, reader -> reader.scan(options))) {
-            nameSnapshot(exchange, target.snapshotRead(answer.instant(), options.columns(), null));
+        try (Answer answer =
+                target.readValues(options, maxLag, options.columns(), null, TableReader::scan, Answer::instant)) {
+            nameSnapshot(exchange, target.snapshotRead());
             reply.send(answer, false, false);
         }
     }
@@ -109,26 +110,37 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition =
                 columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
+        String index = Paths.index(exchange);
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {
                 throw ErrorCode.INVALID.error("Invalid lookup: count does not go with columns, after or addresses");
             }
             ReadMemory.reserveCount(exchange);
-            Count count =
-                    read(target, options, maxLag, reader -> reader.count(Paths.index(exchange), condition, options));
+            Count count = target.readValues(
+                    options,
+                    maxLag,
+                    List.of(),
+                    index,
+                    (reader, asked) -> reader.count(index, condition, asked),
+                    Count::instant);
             ObjectNode view = Json.object()
                     .put("instant", count.instant())
                     .put("count", count.count())
                     .putPOJO("stats", count.stats());
-            nameSnapshot(exchange, target.snapshotRead(count.instant(), List.of(), Paths.index(exchange)));
+            nameSnapshot(exchange, target.snapshotRead());
             exchange.setHeader(RowReply.INSTANT_HEADER, Long.toString(count.instant()));
             exchange.sendJson(explain ? view.putPOJO("explain", count.explain()) : view);
             return;
         }
-        Supplier<Answer> lookup =
-                () -> read(target, options, maxLag, reader -> reader.lookup(Paths.index(exchange), condition, options));
+        Supplier<Answer> lookup = () -> target.readValues(
+                options,
+                maxLag,
+                options.columns(),
+                index,
+                (reader, asked) -> reader.lookup(index, condition, asked),
+                Answer::instant);
         try (Answer answer = request.value("equals").isPresent() ? beginInTurn(lookup) : lookup.get()) {
-            nameSnapshot(exchange, target.snapshotRead(answer.instant(), options.columns(), Paths.index(exchange)));
+            nameSnapshot(exchange, target.snapshotRead());
             reply.send(answer, true, explain);
         }
     }

@@ -1,26 +1,34 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.SourceView;
+import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.LatestRead;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The table that one request reads. An instant means nothing to the next table of the name, so the request stays with one. */
 final class ReadTarget {
+    private static final int ATTEMPTS = 4;
+
     private final Server server;
     private final String name;
     private @Nullable TableState chosen;
     private boolean snapshotNamed;
-    private boolean latest;
+    private @Nullable Schema schemaBefore;
+    private Optional<Long> snapshotRead = Optional.empty();
 
     ReadTarget(Server server, String name) {
         this.server = server;
@@ -64,27 +72,72 @@ final class ReadTarget {
     }
 
     /**
-     * The source's snapshot at an instant that has just been read, or an error if it had other columns of these names.
+     * As {@link #read}, for a question about values. It is asked again if a followed table was changing its columns, and fails if its
+     * snapshot had other columns of these names.
      *
      * @param columns null for all
      * @param index null for a scan
      */
-    Optional<Long> snapshotRead(long instant, @Nullable List<String> columns, @Nullable String index) {
+    <T> T readValues(
+            ReadOptions options,
+            Duration maxLag,
+            @Nullable List<String> columns,
+            @Nullable String index,
+            BiFunction<TableReader, ReadOptions, T> question,
+            ToLongFunction<T> instantOf) {
+        boolean latest = options.at() == null && options.after() == null;
+        for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+            ReadOptions asked = attempt == 1 ? options : options.withMaxLag(Duration.ZERO);
+            Duration lag = attempt == 1 ? maxLag : Duration.ZERO;
+            T answer = read(latest ? lag : null, reader -> {
+                schemaBefore = reader.source().known().schema();
+                return question.apply(reader, asked);
+            });
+            boolean stands = false;
+            try {
+                stands = stands(instantOf.applyAsLong(answer), latest, columns, index);
+            } finally {
+                if (!stands && answer instanceof Answer rows) {
+                    rows.close();
+                }
+            }
+            if (stands) {
+                return answer;
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.error(
+                "The source of table '" + name + "' keeps changing its columns. Repeat the read.");
+    }
+
+    /** The source's snapshot whose values were read. */
+    Optional<Long> snapshotRead() {
+        return snapshotRead;
+    }
+
+    private boolean stands(long instant, boolean latest, @Nullable List<String> columns, @Nullable String index) {
         SourceView source = server.source(table());
+        if (!source.followed()) {
+            return true;
+        }
+        if (latest && source.hasNewerColumnsThan(instant)) {
+            return false;
+        }
         source.requireReadable(columns);
         if (!latest) {
             source.requireSameColumns(instant, snapshotNamed, columns, index);
         }
         try {
-            return source.snapshotAt(instant);
+            snapshotRead = source.snapshotAt(instant);
         } catch (TidemarkException e) {
             throw latest ? LatestRead.failure(e) : e;
         }
+        // The notes that were just checked are about the present columns.
+        return justRead().schema().equals(schemaBefore);
     }
 
     private <T> T ask(TableReader reader, @Nullable Duration maxLag, Function<TableReader, T> question) {
         TableState table = reader.source().known();
-        latest = maxLag != null;
+
         if (maxLag != null) {
             server.source(table).catchUpWithin(maxLag);
         } else if (Following.lacksDeletes(table)) {

@@ -34,6 +34,15 @@ public record Following(
         @Since(4) @Nullable Map<String, Reuse> reusedNames,
         @Since(4) @Nullable Notes notes,
         @Since(4) @Nullable List<Integer> unappliedKey) {
+    /** In a {@link Reuse}, until the table has caught up and the instant is known. */
+    public static final long PENDING = Long.MAX_VALUE;
+
+    /** The key of a note on all columns: before its {@code noticedAt}, they may be newer than the table's files. */
+    public static final String NEW_COLUMNS = "\0new";
+
+    /** The key of a note on all columns: through its {@code lastSnapshot} they give other values now, so those must expire. */
+    public static final String OTHER_VALUES = "\0other";
+
     private static final int WIDEST_PRECISION = 38;
 
     /**
@@ -144,7 +153,14 @@ public record Following(
     }
 
     public @Nullable Reuse reuseOf(Column column) {
-        return reuses().get(column.name()) instanceof Reuse reuse && reuse.columnId == column.id() ? reuse : null;
+        return reuses().get(column.name()) instanceof Reuse reuse && reuse.columnId == column.id()
+                ? reuse
+                : reuses().get(keyOfDisplaced(column.id()));
+    }
+
+    /** Where a column's note is kept while its name has one about the column that is to come. */
+    public static String keyOfDisplaced(int columnId) {
+        return "\0" + columnId;
     }
 
     public Map<String, Reuse> reuses() {

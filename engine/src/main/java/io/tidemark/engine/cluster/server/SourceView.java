@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a read of a followed table needs to know about the source, on any server. On other tables it costs nothing. */
@@ -175,6 +176,11 @@ public final class SourceView {
         List<Column> searched =
                 index == null ? List.of() : state.index(index).spec().terms().sources();
         long snapshot = Objects.requireNonNullElse(state.snapshots().floorKey(instant), 0L);
+        if (following.reuses().get(Following.OTHER_VALUES) instanceof Following.Reuse outdated
+                && snapshot <= outdated.lastSnapshot()) {
+            throw ErrorCode.EXPIRED.error("Instant " + instant + " has expired: the source of table '" + state.name()
+                    + "' has since changed the type or the mapping of a column");
+        }
         for (Column column : state.schema().columns()) {
             boolean used = columns == null
                     || columns.stream()
@@ -189,6 +195,14 @@ public final class SourceView {
                                 + "' at that snapshot: its name, or that of a field in it, meant another one then. Name only other columns, or read the snapshot through /iceberg.");
             }
         }
+    }
+
+    /** Whether the table's columns may be of a later commit of the source than its files at this instant. */
+    public boolean hasNewerColumnsThan(long instant) {
+        return table.known().following() instanceof Following following
+                && Stream.of(Following.NEW_COLUMNS, Following.OTHER_VALUES)
+                        .map(following.reuses()::get)
+                        .anyMatch(change -> change != null && instant < change.noticedAt());
     }
 
     /** Empty while the sequencer does not answer. */
