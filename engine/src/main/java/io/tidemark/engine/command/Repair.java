@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.engine.repair.LostOutputs;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
 import io.tidemark.engine.job.Effort;
@@ -38,6 +39,7 @@ public record Repair(
         FileRepair repair = new FileRepair(leader.term());
         RewrittenFiles vouched = RewrittenFiles.named(leader.term(), rewritten == null ? List.of() : rewritten);
         try {
+            new LostOutputs(leader.term()).remake();
             if (!giveUp.isEmpty()) {
                 new GiveUp(leader.term(), trust).of(giveUp);
             }

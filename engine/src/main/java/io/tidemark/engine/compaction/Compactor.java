@@ -1,5 +1,7 @@
 package io.tidemark.engine.compaction;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.GeoNotes;
@@ -44,7 +46,43 @@ public final class Compactor {
         if (inputs.isEmpty()) {
             return Optional.empty();
         }
-        List<DeletionVector> vectors = readers.vectorsOf(inputs);
+        return write(schema, inputs, readers.vectorsOf(inputs), location, _ -> true);
+    }
+
+    /**
+     * Writes a lost output again, and returns whether that gave the very same file. Otherwise it stores nothing, since vectors
+     * and index entries go by positions. A footer's checksum covers those of all its pages.
+     */
+    public boolean rewriteAs(ParquetSource lost, Schema schema, List<DataFile> files) {
+        List<DeletionVector> now = readers.vectorsOf(files);
+        long cut = firstInstantWith(files.stream().mapToLong(DataFile::rows).sum() - lost.rows(), now);
+        List<DataFile> inputs = new ArrayList<>();
+        List<DeletionVector> leftOut = new ArrayList<>();
+        for (int i = 0; i < files.size(); i++) {
+            DeletionVector then = DeletionVector.of(now.get(i).deadAt(cut), cut);
+            if (then.size() < files.get(i).rows()) {
+                inputs.add(files.get(i));
+                leftOut.add(then);
+            }
+        }
+        return write(schema, inputs, leftOut, lost.location(), written -> written.size() == lost.size() && written.footerChecksum() == lost.footerChecksum()).isPresent();
+    }
+
+    /** The vectors may have grown since the compaction read them. */
+    private static long firstInstantWith(long deadRows, List<DeletionVector> vectors) {
+        long low = 1;
+        for (long high = Long.MAX_VALUE; low < high; ) {
+            long middle = (low + high) >>> 1;
+            if (vectors.stream().mapToLong(vector -> vector.deadAt(middle).getLongCardinality()).sum() < deadRows) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private Optional<ParquetSource> write(Schema schema, List<DataFile> inputs, List<DeletionVector> vectors, String location, Predicate<ParquetSource> wanted) {
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
             GeoNotes geometries = new GeoNotes(schema.columns());
@@ -59,6 +97,9 @@ public final class Compactor {
                 copyLiveRows(context.scheduler().await(ahead.remove()), vectors.get(next), writer);
             }
             ParquetSource written = writer.finish(location, geometries.common());
+            if (!wanted.test(written)) {
+                return Optional.empty();
+            }
             upload.finish();
             return Optional.of(written);
         }

@@ -66,7 +66,7 @@ public record GiveUp(Term term, boolean vouched) {
                 .toList();
         if (!problems.isEmpty()) {
             throw ErrorCode.REFUSED.error(String.join("\n", problems)
-                    + "\nExport their rows first. Then repeat this, and add `--give-up FILE` for each such file.");
+                    + "\nCopy those files first, or export that instant if it can be read. Then repeat this, and add `--give-up FILE` for each such file.");
         }
     }
 

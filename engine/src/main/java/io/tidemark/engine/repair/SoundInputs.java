@@ -14,14 +14,19 @@ import java.util.stream.Stream;
 /** Finds the files that still have the rows of a lost output of compaction. Its inputs may be lost outputs themselves. */
 final class SoundInputs {
 
-    private static final int MOST_NAMED = 5;
+    private static final int MOST_NAMED = 1000;
 
     private final Set<String> lost;
     private final Map<Long, List<DataFile>> byRemoval;
 
     SoundInputs(TableState state, Set<String> lost) {
         this.lost = lost;
-        this.byRemoval = state.retainedFiles(FileQuery.removedThrough(state.instant()))
+        this.byRemoval = byCompaction(state);
+    }
+
+    /** The retained inputs, by the instant at which their output was added. */
+    static Map<Long, List<DataFile>> byCompaction(TableState state) {
+        return state.retainedFiles(FileQuery.removedThrough(state.instant()))
                 .filter(file -> state.history().get(file.removedAt()) instanceof Event event
                         && event.kind() == Event.Kind.COMPACT)
                 .collect(Collectors.groupingBy(DataFile::removedAt));

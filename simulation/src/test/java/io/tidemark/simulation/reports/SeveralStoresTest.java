@@ -1,5 +1,7 @@
 package io.tidemark.simulation.reports;
 
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.engine.command.AddColumn;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -372,6 +374,8 @@ class SeveralStoresTest {
             String file = output.source().location();
             URI store = stores.homeOf(file);
             long before = output.addedAt() - 1;
+            // With another column, a compaction no longer gives the same file.
+            story.client.execute(new AddColumn(new ColumnDefinition("note", "string", false)));
             lose(store, story, stores);
             story.cluster.oracle().allowRetention(0);
 
@@ -443,6 +447,27 @@ class SeveralStoresTest {
                     });
                     stores.bringAllBack();
                 });
+    }
+
+    @Test
+    void aRepairMakesTheLostOutputsOfCompactionsAgain() {
+        tell(Story.TAGGED, 3, 1, (story, stores) -> {
+            for (int id = 0; id < 12; id += 4) {
+                story.write(row(id, "replaced"), row(id + 1, "a"), row(id + 2, "deleted"));
+                story.write(row(id, "b"), row(id + 3, "b"));
+                story.client.execute(new Compact(false));
+                story.delete(id + 2);
+            }
+            stores.addresses().subList(0, 3).stream()
+                    .filter(store -> story.state().retainedFiles().anyMatch(file -> stores.homeOf(file.source().location()).equals(store)))
+                    .findFirst()
+                    .ifPresent(store -> lose(store, story, stores));
+            restartAll(story);
+
+            story.await("a repair", () -> Client.succeeds(() -> story.client.execute(new Repair(List.of(), false, false))));
+
+            assertThat(story.client.read(null, ReadOptions.LATEST, Duration.ZERO).rows()).hasSize(9);
+        });
     }
 
     private static void assertOnlyFail(Map<Integer, String> files, ErrorCode code, Story story) {
