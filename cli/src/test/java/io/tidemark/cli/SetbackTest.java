@@ -118,12 +118,21 @@ class SetbackTest {
             site.shell.fails(5, gone, "was restored");
             assertThat(site.ids(passed)).containsExactlyInAnyOrder(1L, 2L);
             assertThat(site.ids("scan t --at " + Instant.now())).containsExactlyInAnyOrder(1L, 2L);
-            JsonNode metadata =
-                    site.client.get("/iceberg/v1/namespaces/default/tables/t").get("metadata");
-            List<JsonNode> log = metadata.get("snapshot-log").findValues("snapshot-id");
-            assertThat(log.getLast()).isEqualTo(metadata.get("current-snapshot-id"));
-            assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
+            assertIcebergHasAGapInTime(site);
+            site.shell.ok("clean t --retain 0s");
+            assertIcebergHasAGapInTime(site);
+            site.shell.ok("index create t id");
+            site.shell.ok("clean t --retain 0s");
+            assertIcebergHasAGapInTime(site);
         }
+    }
+
+    private static void assertIcebergHasAGapInTime(Site site) {
+        JsonNode metadata =
+                site.client.get("/iceberg/v1/namespaces/default/tables/t").get("metadata");
+        List<JsonNode> log = metadata.get("snapshot-log").findValues("snapshot-id");
+        assertThat(log).hasSizeGreaterThan(2).endsWith(metadata.get("current-snapshot-id"));
+        assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
     }
 
     /** Hard links stand for it, since both keep each file's inode and birth. */

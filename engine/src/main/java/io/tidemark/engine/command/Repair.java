@@ -1,6 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.engine.repair.LostOutputs;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
 import io.tidemark.engine.job.Effort;
@@ -8,6 +7,7 @@ import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.FileRepair;
 import io.tidemark.engine.repair.GiveUp;
 import io.tidemark.engine.repair.LivenessRepair;
+import io.tidemark.engine.repair.LostOutputs;
 import io.tidemark.engine.repair.LostReceipts;
 import io.tidemark.engine.repair.RewrittenFiles;
 import java.time.Duration;

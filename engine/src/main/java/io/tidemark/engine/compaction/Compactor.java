@@ -1,7 +1,5 @@
 package io.tidemark.engine.compaction;
 
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.parquet.GeoNotes;
@@ -16,12 +14,14 @@ import io.tidemark.store.Upload;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Rewrites files as one, without the rows that their vectors kill. */
 public final class Compactor {
@@ -65,7 +65,13 @@ public final class Compactor {
                 leftOut.add(then);
             }
         }
-        return write(schema, inputs, leftOut, lost.location(), written -> written.size() == lost.size() && written.footerChecksum() == lost.footerChecksum()).isPresent();
+        return write(
+                        schema,
+                        inputs,
+                        leftOut,
+                        lost.location(),
+                        written -> written.size() == lost.size() && written.footerChecksum() == lost.footerChecksum())
+                .isPresent();
     }
 
     /** The vectors may have grown since the compaction read them. */
@@ -73,7 +79,10 @@ public final class Compactor {
         long low = 1;
         for (long high = Long.MAX_VALUE; low < high; ) {
             long middle = (low + high) >>> 1;
-            if (vectors.stream().mapToLong(vector -> vector.deadAt(middle).getLongCardinality()).sum() < deadRows) {
+            if (vectors.stream()
+                            .mapToLong(vector -> vector.deadAt(middle).getLongCardinality())
+                            .sum()
+                    < deadRows) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -82,7 +91,12 @@ public final class Compactor {
         return low;
     }
 
-    private Optional<ParquetSource> write(Schema schema, List<DataFile> inputs, List<DeletionVector> vectors, String location, Predicate<ParquetSource> wanted) {
+    private Optional<ParquetSource> write(
+            Schema schema,
+            List<DataFile> inputs,
+            List<DeletionVector> vectors,
+            String location,
+            Predicate<ParquetSource> wanted) {
         try (Upload upload = context.store().upload(location)) {
             ParquetWriter writer = new ParquetWriter(schema.columns(), upload);
             GeoNotes geometries = new GeoNotes(schema.columns());

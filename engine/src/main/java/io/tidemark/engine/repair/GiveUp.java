@@ -65,8 +65,9 @@ public record GiveUp(Term term, boolean vouched) {
                         .stream())
                 .toList();
         if (!problems.isEmpty()) {
-            throw ErrorCode.REFUSED.error(String.join("\n", problems)
-                    + "\nCopy those files first, or export that instant if it can be read. Then repeat this, and add `--give-up FILE` for each such file.");
+            throw ErrorCode.REFUSED.error(
+                    String.join("\n", problems)
+                            + "\nCopy those files first, or export that instant if it can be read. Then repeat this, and add `--give-up FILE` for each such file.");
         }
     }
 

@@ -1,16 +1,16 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapGate;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.compaction.Compactor;
-import io.tidemark.format.parquet.ParquetWriter;
-import io.tidemark.core.HeapGate;
+import io.tidemark.engine.job.Term;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import io.tidemark.store.health.Standing;
-import io.tidemark.store.ObjectStore;
-import io.tidemark.engine.job.Term;
 import java.util.List;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -31,13 +31,18 @@ public record LostOutputs(Term term) {
         new TreeMap<>(SoundInputs.byCompaction(state))
                 .forEach((instant, inputs) -> state.files().addedAt(instant).stream()
                         .map(DataFile::source)
-                        .filter(output -> store.health().standingOf(output.location()) == Standing.RETIRED && store.stat(output.location()).isEmpty())
+                        .filter(output -> store.health().standingOf(output.location()) == Standing.RETIRED
+                                && store.stat(output.location()).isEmpty())
                         .forEach(output -> remake(output, state, inputs)));
     }
 
     private void remake(ParquetSource output, TableState state, List<DataFile> inputs) {
         try {
-            if (HeapGate.during(term.scheduler(), Math.min(2 * output.size(), ParquetWriter.GROUP_BYTES), output.location(), () -> new Compactor(term.node()).rewriteAs(output, state.schema(), inputs))) {
+            if (HeapGate.during(
+                    term.scheduler(),
+                    Math.min(2 * output.size(), ParquetWriter.GROUP_BYTES),
+                    output.location(),
+                    () -> new Compactor(term.node()).rewriteAs(output, state.schema(), inputs))) {
                 LOG.warn("{} was lost, and has been written again from its inputs", output.location());
             }
         } catch (TidemarkException e) {

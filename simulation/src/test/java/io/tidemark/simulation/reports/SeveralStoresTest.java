@@ -1,7 +1,5 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.format.schema.ColumnDefinition;
-import io.tidemark.engine.command.AddColumn;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.FollowCommand;
@@ -19,6 +18,7 @@ import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -459,14 +459,21 @@ class SeveralStoresTest {
                 story.delete(id + 2);
             }
             stores.addresses().subList(0, 3).stream()
-                    .filter(store -> story.state().retainedFiles().anyMatch(file -> stores.homeOf(file.source().location()).equals(store)))
+                    .filter(store -> story.state()
+                            .retainedFiles()
+                            .anyMatch(file ->
+                                    stores.homeOf(file.source().location()).equals(store)))
                     .findFirst()
                     .ifPresent(store -> lose(store, story, stores));
             restartAll(story);
 
-            story.await("a repair", () -> Client.succeeds(() -> story.client.execute(new Repair(List.of(), false, false))));
+            story.await(
+                    "a repair", () -> Client.succeeds(() -> story.client.execute(new Repair(List.of(), false, false))));
 
-            assertThat(story.client.read(null, ReadOptions.LATEST, Duration.ZERO).rows()).hasSize(9);
+            assertThat(story.client
+                            .read(null, ReadOptions.LATEST, Duration.ZERO)
+                            .rows())
+                    .hasSize(9);
         });
     }
 
