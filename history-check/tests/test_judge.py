@@ -184,14 +184,19 @@ class JudgeTest(unittest.TestCase):
             self.assertEqual(Promise.INDEX_ANSWERS in sample.verdict().violations, fetches > 0)
 
     def test_a_commit_that_wipes_a_value_is_noticed(self) -> None:
-        for weight in (None, 1.5):
+        for weight, spelt_out in ((None, False), (1.5, False), (1.5, True)):
             sample = with_all_columns()
             held = sample.calls["upload held"].request["rows"][0]
             sample.upload("narrow", [list(held)])
             held[len(HELD)] = weight
             sample.add("level", "table", {}, table(11, "i") | {"feature_level": 5})
-            sample.commit("wipe", "r7", ["narrow"], {"instant": 99})
-            self.assertEqual("wiped values" in str(sample.verdict().violations), weight is not None)
+            sample.upload("again", sample.calls["upload narrow"].request["rows"])
+            if spelt_out:
+                again = sample.calls["upload again"].request
+                again["columns"] = [*again["columns"], "weight"]
+            sample.commit("lost", "r7", ["narrow"], {"error": "unavailable"}, 503)
+            sample.commit("wipe", "r7", ["again"], {"instant": 99})
+            self.assertEqual("wiped values" in str(sample.verdict().violations), weight is not None and not spelt_out)
 
     def test_only_a_file_that_would_wipe_a_value_is_refused(self) -> None:
         for weight, honest in ((1.5, True), (None, False)):

@@ -37,7 +37,7 @@ def judge_wipes(
     since = min((view.reply["instant"] for view in guarded), default=inf)
     # The Java client's stand-in adds nulls for the columns that its writer knows.
     exact = {"lake", *(view.server for view in views)}
-    widened = {call.reply["part"] for call in calls if call.kind == "upload" and call.ok and call.server not in exact}
+    uploads = {call.reply["part"]: call for call in calls if call.kind == "upload" and call.ok}
     doubtful = (part for commit in commits if commit.in_doubt for part in commit.parts)
     unknown = {_key_of(key, part, row) for part in doubtful for row in part["rows"]}
     died = {row: instant for instant, rows in deleted.items() for row in rows}
@@ -49,7 +49,15 @@ def judge_wipes(
         stated = {one for one, part, _ in written if not _has_more(live.get(one, ()), part)}
         wiped = {one for one, _, _ in written} - stated - unknown
         wiped = {one for one in wiped if died.get(live[one], inf) > instant}
-        if instant > since and not any(widened.intersection(call.request.get("parts", [])) for call in commit.attempts):
+        tries = [[uploads[name] for name in call.request.get("parts", [])] for call in commit.attempts]
+        # So does a writer whose second upload of the same rows is refused, and either may have committed.
+        lacked = all(
+            upload.server in exact and upload.request["columns"] == part["columns"]
+            for sent in tries
+            for upload, part in zip(sent, commit.parts)
+            if upload.request["rows"] == part["rows"]
+        )
+        if instant > since and lacked:
             verdict.require(Promise.DURABLE, not wiped, commit.first, "wiped values of", list(wiped)[:2])
         live |= {one: () if part["kind"] == "deletes" else row for one, part, row in written}
 

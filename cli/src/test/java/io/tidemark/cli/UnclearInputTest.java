@@ -443,6 +443,11 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "import ordered lake/random", "which is later");
         assertThat(shell.rows("scan ordered")).containsExactly("1,10");
         shell.ok("import ordered lake/random --upsert");
+
+        save("hex/0099", "id:long step:long", "{\"id\": 1, \"step\": 153}");
+        save("hex/009A", "id:long step:long", "{\"id\": 1, \"step\": 154}");
+        shell.ok("import ordered lake/hex");
+        assertThat(shell.rows("scan ordered")).containsExactly("1,154");
     }
 
     @ParameterizedTest

@@ -198,6 +198,16 @@ class WipedValuesTest {
         assertThat(partitions.get()).contains("code");
     }
 
+    @Test
+    void anEmptyListIsAValueAndOneElementMayLackAField() throws IOException {
+        String table = create("id:long to:list<struct<code:string,town:string>>");
+        commit(table, upload(table, "{\"id\": 1, \"to\": []}"));
+        assertThatThrownBy(() -> upload(table, SPARSE)).hasMessageContaining("[to]");
+        String uneven = "{\"id\": 1, \"to\": [{\"code\": \"N1\"}, {\"town\": \"York\"}]}";
+        commit(table, upload(table, uneven));
+        commit(table, upload(table, uneven));
+    }
+
     private static String create(String columns) {
         String table = "t" + names++;
         shell.ok("table create " + table + " " + columns + " --key id");

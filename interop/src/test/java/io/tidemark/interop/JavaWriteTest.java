@@ -437,6 +437,16 @@ class JavaWriteTest extends WithJavaCatalog {
         assertThat(cluster.scan("partial")).hasSize(2).contains(List.of("1", "kept"));
     }
 
+    @Test
+    void anOwnerWhoRequiresAllColumnsHasAColumnOfNullsDoubted() throws IOException {
+        Table table = create("strict", KEYED);
+        table.newAppend().appendFile(file(table, 1, "kept")).commit();
+        cluster.client.table("strict").allowMissingColumns(false);
+        DataFile filled = StockClients.writeFile(
+                table, IcebergSchemas.columnsOf(table.schema()), List.<Object[]>of(new Object[] {1, null}));
+        assertThatThrownBy(() -> table.newAppend().appendFile(filled).commit()).hasMessageContaining("[v]");
+    }
+
     private static DataFile keyInLake(Table table, int id) throws IOException {
         DataFile written = StockClients.writeFile(
                 table, IcebergSchemas.columnsOf(table.schema().select("id")), List.<Object[]>of(new Object[] {id}));

@@ -3,14 +3,18 @@ package io.tidemark.store;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Picks a table's files out of a folder. A file that could hold rows is taken or named in a refusal, never passed over. */
 record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
@@ -39,15 +43,46 @@ record FolderContents(ObjectStore store, ImportPolicy policy, String folder) {
                 .map(file ->
                         keepingPartitions(named + file.location().substring(folder.length()), checked(file.location())))
                 .distinct()
-                .sorted(FolderContents::compareWithNumbers)
                 .toList();
         if (files.isEmpty()) {
             throw refuse("there are no files there");
         }
-        return files;
+        List<String> ordered = new ArrayList<>(files.size());
+        addInOrder(files, 0, ordered);
+        return ordered;
     }
 
-    /** Later files replace the rows of earlier ones, so {@code part.9} must come before {@code part.10}. */
+    /**
+     * Later files replace the rows of earlier ones, so {@code part.9} must come before {@code part.10}. Words of one width
+     * sort as text, as ULIDs and hexadecimal numbers are meant to.
+     *
+     * @param from where the paths may begin to differ
+     */
+    private static void addInOrder(List<String> paths, int from, List<String> ordered) {
+        if (paths.size() == 1) {
+            ordered.addAll(paths);
+            return;
+        }
+        Map<String, List<String>> byWord = paths.stream().collect(Collectors.groupingBy(path -> wordAt(path, from)));
+        List<String> words = new ArrayList<>(byWord.keySet());
+        Collections.sort(words);
+        if (words.stream().map(String::length).distinct().count() > 1) {
+            words.sort(FolderContents::compareWithNumbers);
+        }
+        for (String word : words) {
+            addInOrder(Objects.requireNonNull(byWord.remove(word)), from + word.length(), ordered);
+        }
+    }
+
+    /** A run of letters and digits, with the character after it. */
+    private static String wordAt(String path, int from) {
+        int end = from;
+        while (end < path.length() && Character.isLetterOrDigit(path.charAt(end))) {
+            end++;
+        }
+        return path.substring(from, Math.min(end + 1, path.length()));
+    }
+
     private static int compareWithNumbers(String one, String other) {
         int i = 0;
         int j = 0;

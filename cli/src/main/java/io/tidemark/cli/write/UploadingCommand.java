@@ -1,5 +1,6 @@
 package io.tidemark.cli.write;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
 import io.tidemark.client.CommitOutcome;
@@ -11,8 +12,10 @@ import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,7 @@ abstract class UploadingCommand extends CommittingCommand {
     private long rows;
     private Consumer<Map<String, String>> onDurations = _ -> {};
     private boolean keyed;
+    private BiConsumer<List<String>, List<String>> onLeftOut = (_, _) -> {};
 
     /** Returns the parts, in order. */
     abstract List<String> upload(TableWriter writer, InputRules rules);
@@ -54,6 +59,7 @@ abstract class UploadingCommand extends CommittingCommand {
     protected void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
 
+        onLeftOut = (written, columns) -> checkBesideOlderServers(client, table, written, columns);
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
             TableInfo info = table.info();
@@ -72,6 +78,17 @@ abstract class UploadingCommand extends CommittingCommand {
         report(
                 Json.object().put("instant", done.instant()).put("rows", rows),
                 summary(rows, table.name()) + " at instant " + done.instant() + ".");
+    }
+
+    /** A sequencer of an earlier release does not look at what a part leaves out. */
+    private static void checkBesideOlderServers(
+            TidemarkClient client, Table table, List<String> parts, List<String> missing) {
+        String path = "/v1/tables/" + table.name();
+        JsonNode view = client.get(path);
+        // A server of 0.4.0 has neither that field nor the route.
+        if (view.path("feature_level").asInt() < ReplacedValues.LEVEL_OF_THE_GUARD && view.has("guessed_columns")) {
+            client.post(path + "/input/check", Map.of("parts", parts, "missing", missing));
+        }
     }
 
     private long instantOfFirstRun(Table table, TidemarkException unusable) {
@@ -96,7 +113,15 @@ abstract class UploadingCommand extends CommittingCommand {
                 Omissions omissions = new Omissions(said);
                 InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
                 try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, ofFile, onDurations)) {
-                    parts.addAll(uploadRows(writer, kind, read, omissions));
+                    List<String> written = uploadRows(writer, kind, read, omissions);
+                    List<String> leftOut = writer.columns(kind).stream()
+                            .filter(omissions::isOfAllRows)
+                            .map(Column::name)
+                            .toList();
+                    if (!leftOut.isEmpty() && said != Omissions.Said.NULL) {
+                        onLeftOut.accept(written, leftOut);
+                    }
+                    parts.addAll(written);
                 }
             }
         }

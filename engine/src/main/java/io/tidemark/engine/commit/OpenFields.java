@@ -127,11 +127,6 @@ final class OpenFields {
                 || withInnerFields(offer.omissions().ofEachOf(file.rows())).containsAll(openInAnyKey);
     }
 
-    /** Whether the file's footer leaves it possible that it has a value in an open field. */
-    boolean mayBeFilledIn(ParquetSource file) {
-        return !Collections.disjoint(node.parquet().filledFields(file, columns), openInAnyKey);
-    }
-
     /** @param values of a row that the commit replaces, in these columns */
     void requireNoneIn(byte[] key, List<Column> read, Object[] values) {
         requireNoneIn(openIn(key), read, values);

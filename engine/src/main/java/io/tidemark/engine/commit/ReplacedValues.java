@@ -1,9 +1,8 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
-import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.lookup.Answer;
@@ -12,12 +11,14 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartSeries;
 import io.tidemark.format.part.PartToken;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.timeline.change.ColumnAdded;
@@ -25,6 +26,7 @@ import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -33,21 +35,28 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Refuses rows that leave out a field in which a row that they replace has a value. Whole rows cost no read. */
 public record ReplacedValues(TableState table, TableReader reader) {
     /** From this level on, every sequencer has a {@link WipeGuard}. */
-    private static final int LEVEL_OF_THE_GUARD = 5;
+    public static final int LEVEL_OF_THE_GUARD = 5;
 
     private static final long KEY_BYTES_PER_LOOKUP = 4 << 20;
     private static final int BYTES_PER_KEY = 100;
-    private static final int MOST_SCANNED_FILES = 10_000;
+    private static final long BYTES_PER_ID = 24;
+    private static final int FILES_PER_STEP = 4096;
     private static final long MOST_SCANNED_ROWS = 100_000_000;
     private static final int PARALLEL_FOOTERS = 32;
     private static final int PARALLEL_SCANS = 8;
+
+    /** File ids mean the same for as long as one sequencer lasts. */
+    private record FilledKey(TablePaths origin, long epoch, List<Column> columns) implements CacheKey {}
+
+    /** Those of the files below an id that may have values in some columns. It spares each commit a pass over all footers. */
+    private record Filled(List<Long> ids, long below, long instant) {}
 
     /** @param leftOut columns that their input lacked, beyond those that the parts note themselves */
     public void requireNoneLostByParts(List<String> tokens, Collection<Column> leftOut) {
@@ -105,15 +114,16 @@ public record ReplacedValues(TableState table, TableReader reader) {
                     .findFirst()
                     .ifPresentOrElse(index -> lookUp(index, open), () -> scan(open));
         } catch (TidemarkException e) {
-            // From a write, these codes would mean that it cannot be repeated.
-            boolean overtaken =
-                    e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.NOT_FOUND || e.code() == ErrorCode.NOT_READY;
-            throw overtaken ? overtaken(e) : e;
+            // From a write, any other code would mean that it cannot be repeated.
+            throw e.code() == ErrorCode.INVALID || e.code() == ErrorCode.UNAVAILABLE ? e : unchecked(e);
         }
     }
 
-    static TidemarkException overtaken(TidemarkException cause) {
-        return ErrorCode.UNAVAILABLE.error("The table changed while the input was checked. Repeat the request.", cause);
+    static TidemarkException unchecked(TidemarkException cause) {
+        return ErrorCode.UNAVAILABLE.error(
+                "Cannot look for values that the input's missing columns would wipe. Repeat the request. "
+                        + cause.getMessage(),
+                cause);
     }
 
     private void lookUp(Index index, OpenFields open) {
@@ -154,51 +164,62 @@ public record ReplacedValues(TableState table, TableReader reader) {
     }
 
     private void scan(OpenFields open) {
-        Scheduler scheduler = reader.context().scheduler();
-        long firstId = open.columns().stream()
+        reader.context().scheduler().map(filledFiles(open.columns()), PARALLEL_SCANS, file -> {
+            open.requireNoneIn(
+                    new Part(file.source(), null, Map.of()),
+                    () -> Objects.requireNonNull(
+                            reader.deadPositions(List.of(file), table.instant()).get(file.id())));
+            return file;
+        });
+    }
+
+    private List<DataFile> filledFiles(List<Column> columns) {
+        Storage node = reader.context();
+        FilledKey key = new FilledKey(table.paths(), table.leader().epoch(), columns);
+        long firstId = columns.stream()
                 .mapToLong(column -> ColumnAdded.firstFileWith(table.header(), column))
                 .min()
                 .orElseThrow();
-        List<DataFile> files = table.retainedFiles(firstId, table.files().nextId())
+        Filled cached = node.cache().ifPresent(key);
+        // One of a later state lacks the files that have been removed since this one.
+        Filled known = cached == null || cached.instant > table.instant() ? new Filled(List.of(), firstId, 0) : cached;
+        List<DataFile> filled = known.ids.stream()
+                .flatMap(id -> Stream.ofNullable(table.file(id)))
                 .filter(file -> !file.removed())
-                .limit(MOST_SCANNED_FILES + 1)
-                .toList();
-        requireSmall(files.size() <= MOST_SCANNED_FILES, open);
-        List<DataFile> filled = scheduler
-                .map(
-                        files,
-                        PARALLEL_FOOTERS,
-                        file -> Optional.of(file).filter(_ -> reading(file, () -> open.mayBeFilledIn(file.source()))))
-                .stream()
-                .flatMap(Optional::stream)
-                .toList();
-        requireSmall(filled.stream().mapToLong(DataFile::rows).sum() <= MOST_SCANNED_ROWS, open);
-        scheduler.map(
-                filled,
-                PARALLEL_SCANS,
-                file -> reading(file, () -> {
-                    open.requireNoneIn(
-                            new Part(file.source(), null, Map.of()),
-                            () -> Objects.requireNonNull(reader.deadPositions(List.of(file), table.instant())
-                                    .get(file.id())));
-                    return true;
-                }));
-    }
-
-    private boolean reading(DataFile file, BooleanSupplier read) {
-        try {
-            return read.getAsBoolean();
-        } catch (DamagedObjectException e) {
-            throw file.equals(reader.source().fresh().file(file.id())) ? e : overtaken(e);
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (long from = known.below; ; from += FILES_PER_STEP) {
+            if (filled.stream().mapToLong(DataFile::rows).sum() > MOST_SCANNED_ROWS) {
+                throw InputRules.refuseMissing(
+                        table.name(),
+                        columns,
+                        "and with no index on its key the table is too large to look for values that would be lost");
+            }
+            long to = Math.min(from + FILES_PER_STEP, table.files().nextId());
+            if (from >= to) {
+                return filled;
+            }
+            node.scheduler()
+                    .map(
+                            table.retainedFiles(from, to)
+                                    .filter(file -> !file.removed())
+                                    .toList(),
+                            PARALLEL_FOOTERS,
+                            file -> Optional.of(file).filter(_ -> mayHaveValues(file.source(), columns)))
+                    .forEach(file -> file.ifPresent(filled::add));
+            node.cache()
+                    .put(
+                            key,
+                            new Filled(filled.stream().map(DataFile::id).toList(), to, table.instant()),
+                            BYTES_PER_ID * filled.size());
         }
     }
 
-    private void requireSmall(boolean small, OpenFields open) {
-        if (!small) {
-            throw InputRules.refuseMissing(
-                    table.name(),
-                    open.columns(),
-                    "and with no index on its key the table is too large to look for values that would be lost");
-        }
+    /** No footer tells an empty list or map from a null one. */
+    private boolean mayHaveValues(ParquetSource file, List<Column> columns) {
+        ParquetFiles parquet = reader.context().parquet();
+        List<Column> held = new ArrayList<>(columns);
+        held.removeAll(parquet.open(file).lacking(columns));
+        return held.stream().anyMatch(column -> column.type().nested())
+                || (!held.isEmpty() && !parquet.filledFields(file, held).isEmpty());
     }
 }

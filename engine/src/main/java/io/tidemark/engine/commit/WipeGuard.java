@@ -76,8 +76,8 @@ record WipeGuard(Leadership leader, List<OfferedPart> parts, Schema loadedUnder)
             if (mayShareAKey && !open.areAllLeftOutBy(offer)) {
                 open.requireNoneIn(rival, RoaringBitmap::new);
             }
-        } catch (DamagedObjectException cleanedUp) {
-            throw ReplacedValues.overtaken(cleanedUp);
+        } catch (DamagedObjectException unreadable) {
+            throw ReplacedValues.unchecked(unreadable);
         }
     }
 }

@@ -10,6 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -61,12 +62,15 @@ public final class Omissions {
         fields.forEach(field -> ofAllRows.add(field.id()));
     }
 
-    public void addToThisRow(Column field) {
-        rowsOf(field.id()).add(row);
+    public void addRow(BitSet leftOut) {
+        for (int field = leftOut.nextSetBit(0); field >= 0; field = leftOut.nextSetBit(field + 1)) {
+            rowsOf(field).add(row);
+        }
+        row++;
     }
 
-    public void endRow() {
-        row++;
+    public boolean isOfAllRows(Column field) {
+        return ofAllRows.contains(field.id());
     }
 
     /** Those that any row leaves out. */
@@ -98,6 +102,7 @@ public final class Omissions {
         Omissions first = new Omissions(said);
         ofAllRows.forEach(field -> first.rowsOf(field).add(0L, count));
         rowsByField.forEach((field, rows) -> first.rowsOf(field).or(rows.selectRange(0, count)));
+        rowsByField.values().forEach(rows -> rows.remove(0L, count));
         rowsByField.replaceAll((field, rows) -> RoaringBitmap.addOffset(rows, -(long) count));
         first.rowsByField.values().removeIf(RoaringBitmap::isEmpty);
         row -= count;

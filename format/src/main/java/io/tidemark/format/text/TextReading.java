@@ -14,6 +14,8 @@ final class TextReading {
     private final LongConsumer built;
     private final BitSet named = new BitSet();
     private final BitSet leftOut = new BitSet();
+    private final BitSet namedInRow = new BitSet();
+    private final BitSet leftOutInRow = new BitSet();
     private String column = "";
 
     /** @param built is told the bytes of each list, map and struct */
@@ -37,19 +39,22 @@ final class TextReading {
 
     /** @param given the positions of the fields that an object has named */
     void endObject(List<Column> fields, BitSet given) {
-        Omissions omissions = rules.omissions();
         for (int i = 0; i < fields.size(); i++) {
-            (given.get(i) ? named : leftOut).set(fields.get(i).id());
-            if (omissions != null && !given.get(i)) {
-                omissions.addToThisRow(fields.get(i));
-            }
+            (given.get(i) ? namedInRow : leftOutInRow).set(fields.get(i).id());
         }
     }
 
+    /** Elements have no identity, so a row has mentioned a field in a list or map if any of them names it. */
     void endRow() {
-        if (rules.omissions() != null) {
-            rules.omissions().endRow();
+        leftOutInRow.andNot(namedInRow);
+        Omissions omissions = rules.omissions();
+        if (omissions != null) {
+            omissions.addRow(leftOutInRow);
         }
+        named.or(namedInRow);
+        leftOut.or(leftOutInRow);
+        namedInRow.clear();
+        leftOutInRow.clear();
     }
 
     boolean wasNamed(Column field) {

@@ -17,8 +17,10 @@ import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.model.Cargo;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.TableState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,19 @@ class OvertakenSearchTest {
             story.write(row(1, "new", 7L));
             read.release();
             assertThat(story.outcomeOf(failure)).hasMessageContaining("[grams]");
+        });
+    }
+
+    @Test
+    void byAFileThatIsAway() {
+        Story.tell(TAGGED, story -> {
+            Write narrow = story.request(story.upload(story.spec(), row(1, "old")));
+            story.client.execute(new AddColumn(new ColumnDefinition("grams", "long", false)));
+            String searched = story.fileOf(story.write(row(2, "other", 5L)));
+            story.cluster.faults().hide(searched, Duration.ofMinutes(1));
+            assertThat(Client.succeeds(() -> story.client.commit(narrow))).isFalse();
+            story.client.process().sleep(Duration.ofMinutes(1));
+            story.client.commit(narrow);
         });
     }
 
