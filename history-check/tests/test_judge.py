@@ -207,6 +207,17 @@ class JudgeTest(unittest.TestCase):
             sample.add("wipe", "commit", {"request_id": "r7", "files": ["file"], "upsert": True}, refusal, {}, 400)
             self.assertEqual(Promise.HONEST_ERRORS not in sample.verdict().violations, honest)
 
+    def test_only_a_repeat_of_a_commit_that_would_wipe_is_refused_as_rejected_before(self) -> None:
+        for weight, repeats, honest in ((1.5, True, True), (1.5, False, False), (None, True, False)):
+            sample = with_all_columns()
+            sample.upload("file", [list(sample.calls["upload held"].request["rows"][0])])
+            sample.calls["upload held"].request["rows"][0][len(HELD)] = weight
+            request = {"request_id": "r7", "files": ["file"], "upsert": True}
+            if repeats:
+                sample.add("lost", "commit", request, {"error": "unavailable"}, {}, 503)
+            sample.add("again", "commit", request, {"error": "invalid", "message": "It was rejected before"}, {}, 400)
+            self.assertEqual(Promise.HONEST_ERRORS not in sample.verdict().violations, honest)
+
     def test_an_unknown_commit_may_appear_whole(self) -> None:
         sample = Sample()
         sample.doctor("last scan", rows(13, A3, C1, HELD, DOUBT1, DOUBT2))
@@ -249,7 +260,7 @@ class JudgeTest(unittest.TestCase):
         sample.calls["slow"].end = sample.calls["reuse"].end
         self.assert_passes(sample)
 
-    def test_an_index_may_come_back_only_if_the_network_delayed_an_unguarded_creation(self) -> None:
+    def test_no_index_may_come_back_even_if_the_network_delayed_an_unguarded_creation(self) -> None:
         sample = Sample()
         sample.add("drop", "drop", {}, status("ready", 3), READY)
         sample.doctor("listing", table(11, "i", "j"))
@@ -257,9 +268,6 @@ class JudgeTest(unittest.TestCase):
         sample.faults.append(Fault("freeze", 0, 99, ["s"]))
         self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
         sample.faults.append(Fault("partition-from-everyone", 0, 99, ["s"], delays_clients=True))
-        self.assert_passes(sample)
-        self.assertEqual(1, sample.verdict().figures["late_creations"])
-        sample.calls["plan j"].note = sample.calls["plan j"].note | {"seen": "id:9"}
         self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
 
     def test_a_limit_may_come_back_only_if_the_network_delayed_an_unguarded_one(self) -> None:

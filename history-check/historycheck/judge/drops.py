@@ -3,33 +3,28 @@
 from collections import defaultdict
 from math import inf
 
-from ..record import Call, Fault
+from ..record import Call
 from .builds import Build
 from .order import HighWater
 from .verdict import Promise, Verdict
 
 
-def judge_drops(calls: list[Call], builds: list[Build], faults: list[Fault], seen: HighWater, verdict: Verdict) -> int:
-    """Returns how many indexes came back by right: an unguarded request that the network delayed counts as new."""
+def judge_drops(calls: list[Call], builds: list[Build], seen: HighWater, verdict: Verdict) -> None:
     listings = defaultdict(list)
     for call in calls:
         if call.kind == "table" and call.ok:
             for index in call.reply["indexes"]:
                 listings[index["name"]].append(call)
-    returned = 0
     for build in builds:
         creations = [call for call in build.calls if call.kind == "create_index"]
         drops = [call for call in build.calls if call.kind == "drop" and not call.unknown]
         dropped = min((call.end for call in drops), default=inf)
         sightings = listings[build.name] + [call for call in build.calls if call.ok]
         ghosts = [call for call in sightings if dropped < call.start and call.end < build.name_reused]
-        if any(fault.may_have_delayed(call) for call in creations if "seen" not in call.note for fault in faults):
-            returned += bool(ghosts)
-        elif drops:
+        if drops:
             verdict.require(Promise.DROPS_ARE_FINAL, not ghosts, *ghosts[:1], "found", build.name, "after", drops[0])
         for call in creations:
             if call.ok:
                 known, witness = seen.before(creations[0].start)
                 is_new = call.reply["plan_instant"] > known
                 verdict.require(Promise.DROPS_ARE_FINAL, is_new, call, "got an index from before", witness)
-    return returned

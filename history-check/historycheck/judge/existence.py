@@ -2,26 +2,23 @@
 
 from math import inf
 
-from ..record import Call, Fault
+from ..record import Call
 from .verdict import Promise, Verdict
 
 
-def judge_existence(calls: list[Call], faults: list[Fault], verdict: Verdict) -> None:
+def judge_existence(calls: list[Call], verdict: Verdict) -> None:
     creations = [call for call in calls if call.kind == "create_table"]
     drops = [call for call in calls if call.kind == "drop_table"]
     created = min(call.end for call in creations if not call.unknown)
     dropping = min((call.start for call in drops), default=inf)
     dropped = min((call.end for call in drops if not call.unknown), default=inf)
-    delayed = any(fault.may_have_delayed(call) for call in creations for fault in faults)
     verdict.require(Promise.FRESH, creations[0].error != "exists", creations[0], "found a table that is not there")
     for call in calls:
         if call.error == "not_found" and call.kind in ("table", "drop_table"):
             may_be_absent = call.start < created or call.start > dropping
             verdict.require(Promise.FRESH, may_be_absent, call, "did not find a table that is there")
         elif call.ok and call.kind == "table":
-            verdict.require(
-                Promise.DROPS_ARE_FINAL, call.start < dropped or delayed, call, "found a table that was dropped"
-            )
+            verdict.require(Promise.DROPS_ARE_FINAL, call.start < dropped, call, "found a table that was dropped")
 
 
 def judge_columns(calls: list[Call], verdict: Verdict) -> None:

@@ -40,7 +40,6 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     clocks = [0, *(fault.clock_seconds for fault in faults)]
     skew = _CLOCK_SKEW_SECONDS + max(clocks) - min(clocks)
     record = without_refusals_by_old_nodes(record, faults, skew)
-    late_creations = 0
     commits_by_level: Counter[int] = Counter()
     all_commits: list[Commit] = []
     all_builds: list[Build] = []
@@ -55,7 +54,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         timeline = Timeline(calls)
         judge_commits(commits, seen, verdict)
         judge_timeline(timeline, commits, skew, verdict)
-        judge_existence(calls, faults, verdict)
+        judge_existence(calls, verdict)
         judge_columns(calls, verdict)
         judge_freshness(calls, seen, timeline, verdict)
         judge_retention(definition["retain_seconds"] - _CLOCK_SKEW_SECONDS, calls, commits, timeline, verdict)
@@ -63,7 +62,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         judge_answers(definition, calls, commits, deleted, builds, verdict)
         judge_wipes(definition["key"], calls, commits, deleted, verdict)
         judge_errors(definition["request_seconds"] - skew, definition["key"], calls, commits, builds, verdict)
-        late_creations += judge_drops(calls, builds, faults, seen, verdict)
+        judge_drops(calls, builds, seen, verdict)
         commits_by_level += judge_levels(calls, commits, faults, verdict)
         for build in builds:
             judge_build(build, verdict)
@@ -78,7 +77,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
     verdict.figures["plans_of_rows"] = judge_plans(record, verdict)
     verdict.figures["deletions"] = len({call.reply["instant"] for call in record if call.kind == "delete" and call.ok})
     verdict.figures["commits_by_level"] = commits_by_level
-    verdict.figures |= {"late_creations": late_creations, "reads_of_followed_tables": followed_reads}
+    verdict.figures |= {"reads_of_followed_tables": followed_reads}
     return verdict
 
 

@@ -15,6 +15,7 @@ def refusals_to_wipe(key: list[str], calls: list[Call], commits: list[Commit]) -
     """The lines of those that have a ground: a row of the same key, with a value in a missing column, had been sent."""
     sent: dict[Row, list[tuple[float, Row]]] = {}
     refused = [call for call in calls if call.error == "invalid" and "lacks the columns" in str(call.reply)]
+    refused += [call for commit in commits for call in commit.attempts if _repeats_a_rejection(call, commit)]
     for commit in commits if key and refused else []:
         for part in (part for part in commit.parts if part["kind"] != "deletes"):
             for row in part["rows"]:
@@ -60,6 +61,13 @@ def judge_wipes(
         if instant > since and lacked:
             verdict.require(Promise.DURABLE, not wiped, commit.first, "wiped values of", list(wiped)[:2])
         live |= {one: () if part["kind"] == "deletes" else row for one, part, row in written}
+
+
+def _repeats_a_rejection(call: Call, commit: Commit) -> bool:
+    """A repeat with no header is told only that a copy of it was rejected. That copy needed the same ground."""
+    copies = (other for other in commit.attempts if other is not call and other.request == call.request)
+    says_so = call.error == "invalid" and "was rejected before" in str(call.reply)
+    return says_so and any(copy.start < call.end and not copy.ok for copy in copies)
 
 
 def _key_of(key: list[str], part: Json, row: Row) -> Row:

@@ -56,6 +56,8 @@ class Api:
         headers = _authorization() | {"Accept": note.get("accept", "application/json")}
         if "seen" in note:
             headers["Tidemark-Seen"] = note["seen"]
+        if "tag" in note:
+            headers["Tidemark-Request"] = note["tag"]
         if kind == "plan":
             headers["X-Client-Version"] = next(self._planners)
         body = None

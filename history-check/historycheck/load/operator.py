@@ -87,8 +87,8 @@ class Builder(Client):
 
     def _change(self, kind: str, request: Json, index: Index) -> Call:
         """Every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
-        ends_a_reused_name = kind in ("drop", "abort") and index.name != f"index_{index.build}"
-        guarded = index.build % 2 or ends_a_reused_name
+        needs_a_header = kind != "limit" and index.name != f"index_{index.build}"
+        guarded = index.build % 2 or needs_a_header
         while (call := self.call(kind, request, index.note() | (self._seen() if guarded else {}))).unknown:
             if not guarded:
                 self._doubtful_names.add(index.name)

@@ -17,7 +17,7 @@ def recycle(run: Run) -> None:
         table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
         reused = name in last_owners
         owner = last_owners[name] = Client(Session(run, table), "owner")
-        certain = _is_certain(owner, "create_table", table.definition())
+        certain = _is_certain(owner, "create_table", table.definition(), {"tag": f"{life:032x}"} if reused else {})
         writer = Writer(owner.session, f"life{life}", owner.random.choice(run.servers))
         writer.preload()
         add_column(owner)
@@ -28,7 +28,7 @@ def recycle(run: Run) -> None:
         if reused:
             _drop_as_seen(owner)
         else:
-            certain &= _is_certain(owner, "drop_table", {})
+            certain &= _is_certain(owner, "drop_table", {}, {})
         # Only some are asked, so that the others learn of the drop from nobody but the system.
         owner.call("table", {})
         if not goes_on:
@@ -47,9 +47,9 @@ def _drop_as_seen(owner: Client) -> None:
             return
 
 
-def _is_certain(owner: Client, kind: str, request: Json) -> bool:
+def _is_certain(owner: Client, kind: str, request: Json, note: Json) -> bool:
     """Makes the change, and returns whether no copy of the request can still be on its way."""
-    if not owner.call(kind, request).unknown:
+    if not owner.call(kind, request, note).unknown:
         return True
-    owner.insist(kind, request)
+    owner.insist(kind, request, note)
     return False

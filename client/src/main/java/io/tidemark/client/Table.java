@@ -103,7 +103,16 @@ public final class Table {
      * with other parts. A request that is itself wrong throws, and this attempt has then changed nothing.
      */
     public CommitOutcome commit(String requestId, List<String> parts) {
-        return outcome(requestId, commitCall(requestId, Json.object().putPOJO("parts", parts)));
+        Call commit = commitCall(requestId, Json.object().putPOJO("parts", parts));
+        try {
+            return outcome(requestId, commit);
+        } catch (TidemarkException e) {
+            // The header costs a read, which only parts that were rejected before need.
+            if (e.code() == ErrorCode.INVALID && String.valueOf(e.getMessage()).contains(Call.SEEN)) {
+                return outcome(requestId, commit.seeing(new LastSeen(this, LastSeen.Subject.TABLE)));
+            }
+            throw e;
+        }
     }
 
     /** Commits Parquet files in place, as {@link #commit} does parts. On a keyed table their rows upsert. */

@@ -97,12 +97,23 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
         String definitions = Arrays.stream(columns)
                 .map(column -> "{'name': '%s', 'type': '%s'}".formatted((Object[]) column.split(" ", 2)))
                 .collect(Collectors.joining(","));
-        post(
+        tagged().post(
                         "/v1/tables",
                         "{'name': '%s', 'columns': [%s]%s}"
                                 .formatted(name, definitions, moreFields.isEmpty() ? "" : "," + moreFields))
                 .ok();
         return table(name);
+    }
+
+    Api tagged() {
+        return headers.containsKey("Tidemark-Request")
+                ? this
+                : with("Tidemark-Request", UUID.randomUUID().toString().replace("-", ""));
+    }
+
+    Api asSeenNow() {
+        JsonNode seen = get("").ok();
+        return with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"));
     }
 
     Api table(String name) {
@@ -124,9 +135,7 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
     /** A table that has no sequencer yet gets one by the first attempt, which is then void. */
     void dropAsSeen() {
         eventually().until(() -> {
-            JsonNode seen = get("").ok();
-            Reply reply = with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"))
-                    .delete("");
+            Reply reply = asSeenNow().delete("");
             return reply.status() != 503 && reply.ok() != null;
         });
     }
@@ -177,7 +186,7 @@ record Api(HttpClient client, String url, Map<String, String> headers) {
     }
 
     JsonNode buildIndex(String name, String... columns) {
-        postExactly(
+        tagged().postExactly(
                         "/indexes",
                         Json.object()
                                 .put("name", name)

@@ -2,6 +2,7 @@ package io.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ class KeptDropsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void theRowsThatItTakesCanBeReadBack(boolean firstCopyFoundATable) {
+    void theRowsThatItTakesCanBeReadBack(boolean firstCopyFoundATable) throws Exception {
         if (firstCopyFoundATable) {
             create("");
         }
@@ -54,7 +55,7 @@ class KeptDropsTest {
     }
 
     @Test
-    void theRowsCanBeReadBackThoughTheTailIsLongerThanAServerHolds() {
+    void theRowsCanBeReadBackThoughTheTailIsLongerThanAServerHolds() throws Exception {
         create("");
         table.delete("").ok();
         String id = create("");
@@ -72,7 +73,7 @@ class KeptDropsTest {
     }
 
     @Test
-    void nothingIsKeptOfAFirstDropOrOfOneThatNamesItsTableOrPastThePeriodOfErasure() {
+    void nothingIsKeptOfAFirstDropOrOfOneThatNamesItsTableOrPastThePeriodOfErasure() throws Exception {
         String first = create("");
         table.write("n\n1\n");
         table.delete("").ok();
@@ -90,9 +91,18 @@ class KeptDropsTest {
         }
     }
 
-    private void dropByTwoCopies() {
-        table.delete("").fails(503, "unavailable");
-        table.delete("").ok();
+    /** As a proxy would that answers an Iceberg client's challenge by itself. */
+    private void dropByTwoCopies() throws IOException, InterruptedException {
+        String path = "/iceberg/v1/namespaces/default/tables/t?purgeRequested=true";
+        Api.Reply challenge = api.undescribed("DELETE", path, "");
+        String cookie = challenge
+                .response()
+                .headers()
+                .firstValue("Set-Cookie")
+                .orElseThrow()
+                .replaceAll(";.*", "");
+        assertThat(api.with("Cookie", cookie).undescribed("DELETE", path, "").status())
+                .isEqualTo(204);
     }
 
     private String create(String more) {

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -56,14 +58,60 @@ class RepeatedRequestsTest {
     }
 
     @Test
-    void aBareDropOfAReusedNameMustBeRepeatedIfTheCreationWasBareToo() {
-        table.delete("").ok();
-        for (int reload = 0; reload < 2; reload++) {
-            create().write("n\n1\n");
-            assertThat(table.delete("").fails(503, "unavailable")).contains("late copy", "Tidemark-Seen");
-            assertThat(table.get("/rows").column("n")).containsExactly("1");
-            table.delete("").ok();
-        }
+    void noCopyOfABareRequestUndoesAnythingWheneverItComes() throws IOException {
+        Path file = cluster.lake().resolve("a.parquet");
+        byte[] oneRow = fileOfOneRow();
+        String definition = "{'name': 'u', 'retain_seconds': 0, 'columns': [{'name': 'n', 'type': 'int'}]}";
+        String index = "{'name': 'i', 'columns': ['n']}";
+        String load = "{'request_id': 'load', 'files': ['" + file.toUri() + "']}";
+        Api reused = api.table("u");
+        Api tagged = api.with("Tidemark-Request", "f".repeat(32));
+        List<Supplier<Api.Reply>> sent = new ArrayList<>();
+        Function<Supplier<Api.Reply>, Api.Reply> send = request -> {
+            sent.add(request);
+            return request.get();
+        };
+        Runnable allAreRefused = () -> Stream.concat(sent.stream(), sent.stream())
+                .forEach(copy -> assertThat(copy.get().status()).isBetween(400, 499));
+
+        send.apply(() -> api.post("/v1/tables", definition)).ok();
+        send.apply(() -> reused.post("/indexes", index)).ok();
+        send.apply(() -> reused.delete("/indexes/i")).ok();
+        send.apply(() -> reused.post("/commits", load)).invalid();
+        Files.write(file, oneRow);
+        // The events of all that expire.
+        reused.write("n\n2\n");
+        reused.post("/clean", "{}").ok();
+        assertThat(reused.post("/indexes", index).invalid()).contains("late copy", "Tidemark-Request");
+        assertThat(reused.post("/commits", load).invalid()).contains("late copy", "Tidemark-Seen");
+        tagged.table("u").post("/indexes", index).ok();
+        allAreRefused.run();
+        assertThat(reused.get("/rows").column("n")).containsExactly("2");
+
+        // The next table has had no index, so requests for one are new to it.
+        sent.subList(1, 3).clear();
+        send.apply(() -> reused.delete("")).ok();
+        assertThat(api.post("/v1/tables", definition).invalid()).contains("late copy", "Tidemark-Request");
+        tagged.post("/v1/tables", definition).ok();
+        reused.write("n\n3\n");
+        allAreRefused.run();
+        assertThat(reused.get("/rows").column("n")).containsExactly("3");
+    }
+
+    @Test
+    void aRejectedIdTakesOtherFilesWithNoHeaderAndTheSameOnesWithIt() throws IOException {
+        Path file = cluster.lake().resolve("a.parquet");
+        String load = "{'request_id': '%s', 'files': ['%s']}";
+        table.post("/commits", load.formatted("mistyped", file.toUri() + "x")).invalid();
+        Api other = api.createTable("u", "", "n int");
+        other.post("/commits", load.formatted("early", file.toUri())).invalid();
+        Files.write(file, fileOfOneRow());
+
+        table.post("/commits", load.formatted("mistyped", file.toUri())).ok();
+        other.asSeenNow()
+                .post("/commits", load.formatted("early", file.toUri()))
+                .ok();
+        other.post("/commits", load.formatted("early", file.toUri())).ok();
     }
 
     @Test
@@ -87,7 +135,7 @@ class RepeatedRequestsTest {
         String index = "{'name': 'i', 'columns': ['n']}";
         table.post("/indexes", index).ok();
         table.delete("/indexes/i").ok();
-        table.post("/indexes", index).ok();
+        asSeenNow().post("/indexes", index).ok();
 
         assertThat(table.delete("/indexes/i").invalid()).contains("late copy", "Tidemark-Seen");
         assertThat(table.post("/indexes/i/abort", "{}").invalid()).contains("late copy");
@@ -146,6 +194,8 @@ class RepeatedRequestsTest {
         own.table("u").post("/indexes", index).ok();
         own.table("u").post("/indexes", index).ok();
         other.table("u").post("/indexes", index).fails(409, "exists");
+        api.table("u").delete("/indexes/i").ok();
+        own.table("u").post("/indexes", index).fails(404, "not_found");
 
         api.table("u").delete("").ok();
         assertThat(own.post("/v1/tables", definition).fails(404, "not_found")).contains("dropped since");
@@ -228,10 +278,14 @@ class RepeatedRequestsTest {
         // To the retry, a first copy that stopped at its file looks like one that is still loading it.
         Path aside = Files.move(file, file.resolveSibling("aside"));
         assertThat(table.post("/commits", load).invalid()).doesNotContain("late copy");
-        Files.move(aside, file);
         table.write("n\n2\n");
 
-        cluster.start("server").table("t").post("/commits", load).ok();
+        cluster.start("server")
+                .table("t")
+                .post(
+                        "/commits",
+                        load.replace(file.toUri().toString(), aside.toUri().toString()))
+                .ok();
 
         assertThat(table.get("/rows").column("n")).containsExactlyInAnyOrder("1", "2");
     }
@@ -288,7 +342,7 @@ class RepeatedRequestsTest {
                 socket.getOutputStream().write(copy.getValue().getBytes(StandardCharsets.UTF_8));
                 assertThat(socket.getInputStream())
                         .asString(StandardCharsets.UTF_8)
-                        .contains(" 503 ");
+                        .contains(" 400 ", "late copy");
             }
         }
 
@@ -313,7 +367,6 @@ class RepeatedRequestsTest {
     }
 
     private Api asSeenNow() {
-        JsonNode seen = table.get("").ok();
-        return table.with("Tidemark-Seen", seen.get("id").asText() + ":" + seen.get("instant"));
+        return table.asSeenNow();
     }
 }

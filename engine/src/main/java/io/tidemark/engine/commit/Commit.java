@@ -82,6 +82,11 @@ public record Commit(
                 && past.instantOf(requestId).isEmpty();
     }
 
+    /** For a ledger that holds all its receipts. */
+    public boolean wasRejectedIn(Ledger ledger) {
+        return ledger.rejectedAfter(nameOfCopies(), 0);
+    }
+
     /** An empty commit stands in for one of files, so only parts can tell two requests of one id apart. */
     private String nameOfCopies() {
         return (hasOnlyParts() ? parts.hashCode() : "files") + " " + requestId;

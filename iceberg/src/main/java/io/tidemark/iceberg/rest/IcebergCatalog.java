@@ -422,12 +422,11 @@ public final class IcebergCatalog {
     private Reply dropTable(Call call) {
         TableState table = server.tableToDrop(call.table());
         server.dropTable(table, !Boolean.parseBoolean(call.query.get("purgeRequested")), call.caller);
-        challenges(call).noteDrop(table.name());
         return Reply.NO_CONTENT.withCookie(Cookies.FIRST);
     }
 
     private Challenges challenges(Call call) {
-        return new Challenges(context, Cookies.of(call.headers), call.caller);
+        return new Challenges(Cookies.of(call.headers), call.caller);
     }
 
     /** The change stands even if this fails, so the client must not be told that it was refused. */

@@ -116,10 +116,10 @@ class ChallengesTest {
     }
 
     @Test
-    void aClientWithNoCookiesCanMakeANameAgainButNotDropItAgain() {
+    void aClientWithNoCookiesCanNeitherMakeNorDropANameAgain() {
         Client client = new Client(false);
-        assertThat(List.of(client.create(), client.drop(), client.create(), client.drop()))
-                .containsExactly(200, 204, 200, 429);
+        assertThat(List.of(client.create(), client.drop(), client.create(), new Client(true).create(), client.drop()))
+                .containsExactly(200, 204, 429, 200, 429);
         assertThat(server.tableNames()).containsExactly("t");
     }
 

@@ -24,15 +24,7 @@ record HttpCaller(Exchange exchange) implements Caller {
     @Override
     public void confirmCreation(String name, int generation) {
         if (requestTag().isEmpty()) {
-            refuseIfHeldUp(name);
-        }
-    }
-
-    /** For a request that gives only a name, which was dropped before. */
-    void refuseIfHeldUp(String name) {
-        if (exchange.heldUp()) {
-            throw ErrorCode.UNAVAILABLE.error("The request came long after its connection was opened, and the name '"
-                    + name + "' was dropped before, so this may be a late copy. Nothing was changed. Repeat it.");
+            throw LateCopies.refusalToCreate(name);
         }
     }
 

@@ -18,6 +18,7 @@ import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,16 +55,17 @@ record IndexRoutes(Server server, Scheduler scheduler) {
 
     private Object create(Exchange exchange) {
         Fields request = exchange.fields("name", "columns", "include", "layout", RATE);
+        Optional<String> tag = new HttpCaller(exchange).requestTag();
         IndexPlanned plan = new IndexPlanned(
-                new HttpCaller(exchange).requestTag().orElseGet(scheduler::uniqueName),
+                tag.orElseGet(scheduler::uniqueName),
                 request.text("name"),
                 request.texts("columns"),
                 request.optionalText("layout").map(IndexRoutes::layout).orElse(null),
                 request.integer(RATE, 1).orElse(NO_LIMIT),
                 request.optionalTexts("include").orElse(null));
         Target target = Target.of(server, exchange);
-        if (target.seen() == null && server.dropsByName().bare().droppedLately(target.table(), plan.name())) {
-            new HttpCaller(exchange).refuseIfHeldUp(plan.name());
+        if (target.seen() == null) {
+            new LateCopies(server, target.table()).checkIndexCreation(plan.name(), tag);
         }
         long instant = target.execute(new CreateIndex(plan));
         LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
@@ -71,14 +73,20 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     private Object drop(Exchange exchange) {
-        Index index = end(exchange, DropIndex::new);
+        Target target = Target.of(server, exchange);
+        String name = Paths.index(exchange);
+        // A drop with no header that finds nothing may have a copy that finds the next index.
+        if (target.seen() == null || target.table().findIndex(name).isPresent()) {
+            server.dropsByName().indexesOf(target.table()).note(name);
+        }
+        Index index = end(target, name, DropIndex::new);
         LOG.info("Dropped index {} of table {}", index.name(), Paths.table(exchange));
         return Views.of(server).index(index);
     }
 
     private Object abort(Exchange exchange) {
         exchange.fields();
-        end(exchange, AbortIndex::new);
+        end(Target.of(server, exchange), Paths.index(exchange), AbortIndex::new);
         LOG.info("Was asked to abort index {} of table {}", Paths.index(exchange), Paths.table(exchange));
         return view(exchange, Paths.index(exchange));
     }
@@ -95,11 +103,10 @@ record IndexRoutes(Server server, Scheduler scheduler) {
     }
 
     /** Returns the index as it was. */
-    private Index end(Exchange exchange, LongFunction<Command> byId) {
-        Target target = Target.of(server, exchange);
-        Index index = target.table().index(Paths.index(exchange));
+    private Index end(Target target, String name, LongFunction<Command> byId) {
+        Index index = target.table().index(name);
         if (target.seen() == null) {
-            server.dropsByName().bare().confirmIndex(target.table(), index.name());
+            new LateCopies(server, target.table()).checkIndexEnd(index.name());
         }
         target.execute(byId.apply(index.id()));
         return index;

@@ -77,9 +77,6 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
                 definition.name(),
                 caller,
                 () -> server.createTable(server.vacancy(definition.name(), caller), definition));
-        if (caller.requestTag().isEmpty()) {
-            server.dropsByName().noteBareCreation(table);
-        }
         LOG.info("Created table {} with id {}", table.name(), table.id());
         return views().table(table);
     }

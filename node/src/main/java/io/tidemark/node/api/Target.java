@@ -76,8 +76,7 @@ record Target(
 
                 @Override
                 public void confirmDrop(String name, String tableId) {
-                    new HttpCaller(exchange).refuseIfHeldUp(name);
-                    server.dropsByName().bare().confirmTable(table);
+                    throw new LateCopies(server, table).refusalToDrop("table '" + name + "'");
                 }
             });
         }

@@ -40,7 +40,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
 
     private static final Duration LONGEST_WAIT_FOR_UNITS = Duration.ofSeconds(5);
 
-    private record PartsCaller(Exchange exchange) implements Caller {
+    private record PartsCaller(Server server, Exchange exchange, Commit commit) implements Caller {
         @Override
         public boolean waiting() {
             return exchange.clientWaiting();
@@ -49,6 +49,11 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         @Override
         public long seenInstant() {
             return new HttpCaller(exchange).seenInstant();
+        }
+
+        @Override
+        public void confirmRetry(TableState table) {
+            throw new LateCopies(server, table).refusalToRepeat(commit);
         }
 
         @Override
@@ -159,8 +164,8 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
     /** A part names its table. Files do not, so a late copy could add them to a new table of the same name. */
     private NewPartitions.Taken commitByName(Exchange exchange, Commit commit) {
         if (commit.files().isEmpty()) {
-            ReportedCommit.Report report =
-                    server.execute(Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(exchange));
+            ReportedCommit.Report report = server.execute(
+                    Paths.table(exchange), new ReportedCommit(commit), new PartsCaller(server, exchange, commit));
             return new NewPartitions.Taken(report, false);
         }
         // The name is looked up once, so that the table which lets the files in is the one that gets them.
@@ -168,11 +173,19 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         // Resolving the files may already alter the table.
         target.caller().checkWaiting();
         server.refuseLateCopy(target.table(), commit.requestId());
+        new LateCopies(server, target.table()).checkCommitOfFiles(commit);
         return commitTo(exchange, target, commit);
     }
 
     private NewPartitions.Taken commitTo(Exchange exchange, Target target, Commit commit) {
-        return server.writes().during(() -> partitions(exchange).commit(target.table(), commit, target::execute));
+        try {
+            return server.writes().during(() -> partitions(exchange).commit(target.table(), commit, target::execute));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                new LateCopies(server, target.table()).noteFailure(commit);
+            }
+            throw e;
+        }
     }
 
     private NewPartitions partitions(Exchange exchange) {

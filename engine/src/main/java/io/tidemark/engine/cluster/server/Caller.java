@@ -1,6 +1,7 @@
 package io.tidemark.engine.cluster.server;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.TableState;
 import java.util.Optional;
 
 /**
@@ -37,6 +38,9 @@ public interface Caller {
 
     /** As {@link #confirmDrop}, for a creation of a name that has had so many tables. */
     default void confirmCreation(String name, int generation) {}
+
+    /** A copy of the caller's commit was rejected. A caller that cannot show that it has heard so throws. */
+    default void confirmRetry(TableState table) {}
 
     /** Call it after reading what the change is bound to, never before. */
     default void checkWaiting() {

@@ -76,7 +76,11 @@ final class CommandAttempts<R> {
         }
         // A proxy may keep the connection open long after its client has repeated the request elsewhere.
         PastRequests past = new PastRequests(node, known);
-        outOfDate |= commit.isOvertaken(sentAt, past) || (commit.isOvertaken(0, past) && !caller.waiting());
+        boolean rejected = commit.isOvertaken(0, past);
+        if (rejected) {
+            caller.confirmRetry(known);
+        }
+        outOfDate |= commit.isOvertaken(sentAt, past) || (rejected && !caller.waiting());
         // Only a look after both numbers are known makes them true.
         checkWanted();
         T reply;

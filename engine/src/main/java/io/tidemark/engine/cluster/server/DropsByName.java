@@ -38,6 +38,7 @@ public final class DropsByName {
         new ForerunnerRequests(node).save(state);
         boolean released = new KeptDrops(node.store()).release(state, keptFor);
         if (released) {
+            new DroppedIndexes(node.store(), state).forget();
             new DroppedTableObjects(node.store(), dropped).delete();
         }
         return released;
@@ -61,15 +62,8 @@ public final class DropsByName {
         }
     }
 
-    /** Call it after a creation whose request had no tag. */
-    public void noteBareCreation(TableState table) {
-        if (wasDroppedBefore(table)) {
-            bare().allowRepeats(table);
-        }
-    }
-
-    public BareDrops bare() {
-        return new BareDrops(host.node());
+    public DroppedIndexes indexesOf(TableState table) {
+        return new DroppedIndexes(host.node().store(), table);
     }
 
     private boolean wasDroppedBefore(TableState table) {

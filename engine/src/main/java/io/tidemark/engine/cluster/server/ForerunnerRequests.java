@@ -5,6 +5,7 @@ import io.tidemark.core.Envelope;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.part.TablePaths;
@@ -20,6 +21,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.pcollections.TreePMap;
 
 /**
@@ -45,9 +50,14 @@ record ForerunnerRequests(Storage node) {
     void save(TableState table) {
         Ledger ledger = table.ledger();
         String prefix = prefix(table) + table.instant() + "-";
-        if (table.following() == null
-                && !(ledger.takenIn().buckets().isEmpty() && ledger.runs().isEmpty())
-                && saved(table.name()).stream().noneMatch(location -> location.startsWith(prefix))) {
+        if (table.following() != null) {
+            return;
+        }
+        List<String> saved = saved(table.name());
+        boolean wasOfferedFiles = !ledger.takenIn().buckets().isEmpty()
+                || !ledger.runs().isEmpty()
+                || saved.contains(noteOfRejection(table));
+        if (wasOfferedFiles && saved.stream().noneMatch(location -> location.startsWith(prefix))) {
             Ledger requests = new Ledger(
                     new PastRequests(node, table).knowingAll().recent(),
                     new Receipts(TreePMap.empty()),
@@ -59,25 +69,42 @@ record ForerunnerRequests(Storage node) {
         }
     }
 
+    /** Makes the table's requests outlive it, though it may never take a file. */
+    void noteRejection(TableState table) {
+        node.store().putIfAbsent(noteOfRejection(table), VERDICT_FORMAT.seal(new byte[] {0}));
+    }
+
+    /** Earlier releases pass over what is named as a verdict. */
+    private static String noteOfRejection(TableState table) {
+        return prefix(table) + "rejected" + VERDICT + 0;
+    }
+
+    boolean wasRejectedBefore(TableState table, Commit commit) {
+        return before(table).stream()
+                .anyMatch(saved -> commit.wasRejectedIn(saved.ledger())
+                        && node.store().stat(saved.location()).isPresent());
+    }
+
     /**
-     * Only for the last visit of a dropped table, so that one clock that is ahead cannot end the guard. It also deletes
-     * what earlier tables of the name left. Returns false if it is too early.
+     * Returns false while they must stay.
+     *
+     * @param keptFor running time, in which no wall clock has a say
      */
-    boolean forgetIfOld(TableState dropped) {
+    boolean forgetIfOld(TableState dropped, Supplier<Duration> keptFor) {
         List<String> all = saved(dropped.name());
-        OptionalLong last = all.stream()
-                .filter(location -> location.startsWith(prefix(dropped)) && !location.contains(VERDICT))
-                .mapToLong(ForerunnerRequests::until)
-                .max();
-        if (last.isEmpty()) {
+        Predicate<String> isOwn = location -> location.startsWith(prefix(dropped)) && !location.contains(VERDICT);
+        Set<Long> stamps =
+                all.stream().filter(isOwn).map(ForerunnerRequests::until).collect(Collectors.toSet());
+        if (stamps.isEmpty()) {
             return true;
         }
-        if (last.getAsLong() > node.scheduler().nowMillis()) {
+        if (keptFor.get().compareTo(KEPT) < 0) {
             return false;
         }
         node.store()
                 .delete(all.stream()
-                        .filter(location -> until(location) <= last.getAsLong())
+                        .filter(isOwn.or(location -> location.equals(noteOfRejection(dropped))
+                                || (location.contains(VERDICT) && stamps.contains(until(location)))))
                         .toList());
         return true;
     }

@@ -25,6 +25,7 @@ import io.tidemark.engine.isolation.StoreQueues;
 import io.tidemark.engine.isolation.Writers;
 import io.tidemark.engine.isolation.WritesInFlight;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.format.tail.KeptHashes;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.log.LogMemory;
@@ -308,6 +309,28 @@ public final class Server implements AutoCloseable {
             }
             throw e;
         }
+    }
+
+    /** Whether, as of this state, a copy of the commit was rejected and none has committed. */
+    public boolean wasRejected(TableState table, Commit commit) {
+        return commit.isOvertaken(0, new PastRequests(host.node(), table));
+    }
+
+    /** As {@link #rejectCommit}, and the next table of the name will know of it. */
+    public void rejectForGood(TableState table, String requestId) {
+        forerunners.noteRejection(table);
+        rejectCommit(table, requestId);
+    }
+
+    /** @param requestId once this table has committed it, the answer is no */
+    public boolean wasRejectedByForerunner(TableState table, Commit rejected, String requestId) {
+        return forerunners.wasRejectedBefore(table, rejected)
+                && new PastRequests(host.node(), table).instantOf(requestId).isEmpty();
+    }
+
+    /** As {@link #table}, but never a later table of the name. */
+    public TableState latest(TableState table) {
+        return tables.hosted(table.id()).fresh();
     }
 
     /** For a client's repeat, whose first attempt came after that instant. */

@@ -205,9 +205,10 @@ final class TableWatch {
         host.liveNames().unlist(state);
         KeptTimes keptTimes = tables.keptTimes();
         boolean deleted = DropsByName.deleteUnlessKept(host.node(), timeline, () -> keptTimes.visit(state.id()));
-        boolean wasKept = deleted && keptTimes.forget(state.id());
+        boolean forgotten = new ForerunnerRequests(host.node()).forgetIfOld(state, () -> keptTimes.visit(state.id()));
+        boolean wasKept = deleted && forgotten && keptTimes.forget(state.id());
         long done = Math.max(0, agendaRank - state.instant()) + 1;
-        if (!deleted || wasKept || done < PURGES || !new ForerunnerRequests(host.node()).forgetIfOld(state)) {
+        if (!deleted || wasKept || done < PURGES || !forgotten) {
             long doublings = Math.min(done - 1, deleted ? PURGES - 2 : MOST_DOUBLINGS_WHILE_KEPT);
             // Time is lost when the visits move to another server, and the period of erasure must hold.
             long longest = deleted ? Long.MAX_VALUE : state.header().retention().eraseSeconds() * 1000 / 16;

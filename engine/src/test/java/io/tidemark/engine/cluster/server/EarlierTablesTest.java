@@ -26,6 +26,7 @@ import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,16 +83,16 @@ class EarlierTablesTest {
         TableState next = create();
         commit("new");
         ForerunnerRequests requests = new ForerunnerRequests(node);
-        assertThat(requests.forgetIfOld(old)).isFalse();
 
         // To a clock that is ahead, their time has passed.
         for (ObjectInfo saved : store.list("catalog/@requests/t/", 10)) {
             store.put(saved.location().replaceAll("[0-9]+$", "1"), store.get(saved.location()));
             store.delete(List.of(saved.location()));
         }
+        assertThat(requests.forgetIfOld(old, () -> Duration.ofHours(23))).isFalse();
         assertThatThrownBy(() -> server.refuseLateCopy(next, "old")).hasMessageContaining("late copy");
 
-        assertThat(requests.forgetIfOld(old)).isTrue();
+        assertThat(requests.forgetIfOld(old, () -> Duration.ofDays(1))).isTrue();
         assertThat(store.list("catalog/@requests/t/", 10)).isEmpty();
         assertThatCode(() -> server.refuseLateCopy(next, "old")).doesNotThrowAnyException();
     }
