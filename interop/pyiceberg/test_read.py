@@ -42,6 +42,16 @@ class ReadTest(TableTest):
             rows_of(table.scan(snapshot_id=earlier))
         self.assertCountEqual(rows_of(self.load().scan()), self.own_rows())
 
+    def test_a_handle_stays_at_its_snapshot_until_it_is_refreshed(self) -> None:
+        self.create([], id="long")
+        table = self.load()
+        rows: list[dict[str, int]] = []
+        for number in range(3):
+            self.write([{"id": number}])
+            self.assertCountEqual(rows_of(table.scan()), rows)
+            rows.append({"id": number})
+            self.assertCountEqual(rows_of(table.refresh().scan()), rows)
+
     def test_a_handle_of_a_dropped_table_does_not_read_the_next_of_its_name(self) -> None:
         self.create([], id="long", price="long")
         self.write([{"id": 1, "price": 10}])

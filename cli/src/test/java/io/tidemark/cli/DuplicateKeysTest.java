@@ -95,6 +95,10 @@ class DuplicateKeysTest {
         assertThat(inDoubt("large")).isTrue();
         site.write("large", 7);
         site.shell.ok("index verify large id");
+        assertThat(site.info("large").uncheckedKeys()).isFalse();
+        // An engine would trust the key also at the snapshot that has the duplicate.
+        assertThat(identifierFields("large")).isEmpty();
+        site.shell.ok("clean large --retain 0s");
         assertThat(inDoubt("large")).isFalse();
     }
 

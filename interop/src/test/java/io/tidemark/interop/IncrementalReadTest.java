@@ -230,6 +230,28 @@ class IncrementalReadTest {
     }
 
     @Test
+    void aChangelogFromATimeDoesNotPassADeletionOfWholeFiles() throws Exception {
+        var own = create("thinned", List.of());
+        own.writer().write("first", rows(2)).instantOrThrow();
+        cluster.command("delete", "thinned", "--column", "id", "--to", "9");
+        own.writer().write("later", rows(3)).instantOrThrow();
+        try (RESTCatalog catalog = connect("")) {
+            Table table = load(catalog, "thinned");
+            long time = table.snapshot(table.currentSnapshot().parentId()).timestampMillis();
+            Snapshot start = SnapshotUtil.oldestAncestorAfter(table, time);
+            // As Spark begins after any earlier time.
+            while (table.snapshot(start.parentId()).timestampMillis() == time) {
+                start = table.snapshot(start.parentId());
+            }
+            long before = start.parentId();
+            assertThatThrownBy(() -> files(table.newIncrementalChangelogScan().fromSnapshotExclusive(before)))
+                    .hasStackTraceContaining("cannot-pass-an-upsert-or-a-delete");
+            assertThat(files(table.newIncrementalAppendScan().fromSnapshotExclusive(before)))
+                    .containsExactly(3L);
+        }
+    }
+
+    @Test
     void aReaderThatStartsAtACommitWithNoManifestsFails() throws IOException {
         try (RESTCatalog catalog = connect("writers")) {
             Table table = load(catalog, "large");

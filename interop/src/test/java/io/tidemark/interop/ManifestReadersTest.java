@@ -84,6 +84,26 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
+    void aCutListOrManifestOfAnEarlierSnapshotIsWrittenAgainByTheNextLoad() throws IOException {
+        var own = cluster.client.createTable(
+                "earlier", List.of(new ColumnDefinition("id", "long", true)), List.of(), null);
+        own.writer().write("a", List.<Object[]>of(new Object[] {1L})).instantOrThrow();
+        Table table = load("earlier");
+        var first = table.currentSnapshot();
+        List<String> paths = List.of(
+                first.manifestListLocation(),
+                first.allManifests(table.io()).getFirst().path());
+        own.writer().write("b", List.<Object[]>of(new Object[] {2L})).instantOrThrow();
+        for (String path : paths) {
+            load("earlier");
+            Path file = Path.of(path.replaceFirst("^file://", ""));
+            Files.write(file, headerOf(Files.readAllBytes(file)));
+            assertThat(firstColumn(IcebergGenerics.read(load("earlier")).useSnapshot(first.snapshotId())))
+                    .containsExactly(1L);
+        }
+    }
+
+    @Test
     void manifestsNameSnapshotsThatExist() {
         var own = cluster.client.createTable(
                 "named", List.of(new ColumnDefinition("id", "long", true)), List.of("id"), null);

@@ -39,7 +39,6 @@ import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
-import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -132,7 +131,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             footers.delete();
             if (checked.keys == KeyCheck.PASSED && !report.repeated()) {
                 // Another first import may have come before this one.
-                noteDistinctKeys(server, table, now -> isFirstWrite(now, report.instant()));
+                noteDistinctKeys(server, table, report.instant(), now -> isFirstWrite(now, report.instant()));
             }
             return new Taken(report, checked.keys == KeyCheck.SKIPPED);
         });
@@ -143,11 +142,11 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     /** Without the note the key is only in doubt, so a failure here must not fail the caller's request. */
-    public static void noteDistinctKeys(Server server, TableState table, Predicate<TableState> checked) {
+    public static void noteDistinctKeys(Server server, TableState table, long instant, Predicate<TableState> checked) {
         try {
             TableState now = server.reader(table).source().fresh();
             if (DistinctKeys.areInDoubt(now) && !DistinctKeys.areNoted(now) && checked.test(now)) {
-                server.execute(now, new AlterTable(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true)));
+                server.execute(now, new AlterTable(TableAltered.notingDistinctKeys(instant, now)));
             }
         } catch (TidemarkException e) {
             LOG.warn("Cannot note that the keys of table {} are distinct: {}", table.name(), e.getMessage());

@@ -12,7 +12,6 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.FileTrait;
-import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -109,7 +108,7 @@ public final class DuplicateReport {
                 && state.files().live().files() > FILES_WORTH_A_NOTE
                 && !DistinctKeys.areNoted(state)
                 && !DistinctKeys.areInDoubt(state)) {
-            term.record(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true));
+            term.record(TableAltered.notingDistinctKeys(state.instant(), state));
         }
     }
 
@@ -157,7 +156,7 @@ public final class DuplicateReport {
         term.record(new DuplicatesCounted(indexId, count));
         if (count == 0 && !files.isEmpty() && !DistinctKeys.areNoted(state)) {
             // The count goes with its index.
-            term.record(TableAltered.noting(HeaderNote.DISTINCT_KEYS, true));
+            term.record(TableAltered.notingDistinctKeys(state.instant(), state));
         }
         if (count > 0) {
             LOG.warn("In table {}, {} imported rows repeat the record key of another", state.name(), count);

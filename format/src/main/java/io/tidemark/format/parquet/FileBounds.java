@@ -145,7 +145,7 @@ final class FileBounds {
                 : new KeyRange(Arrays.copyOf(least, Math.min(least.length, MOST_BYTES)), above(greatest));
     }
 
-    private static byte @Nullable [] keyOf(Leaf leaf, Column column, byte @Nullable [] bound) {
+    static byte @Nullable [] keyOf(Leaf leaf, Column column, byte @Nullable [] bound) {
         if (bound == null || (leaf.width() > 0 && bound.length != leaf.width())) {
             return null;
         }

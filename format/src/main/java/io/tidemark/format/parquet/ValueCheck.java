@@ -25,12 +25,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.JulianFields;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
@@ -64,15 +66,18 @@ final class ValueCheck {
     private static final long FIRST_ORDINARY_DAY = LocalDate.of(1900, 1, 1).getLong(JulianFields.JULIAN_DAY);
     private static final long LAST_ORDINARY_DAY = LocalDate.of(2262, 1, 1).getLong(JulianFields.JULIAN_DAY);
     private static final long NANOS_PER_DAY = Duration.ofDays(1).toNanos();
+    private static final Set<Encoding> DICTIONARIES = Set.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY);
     private static final String HAS_NULLS = "has nulls, but the table requires a value";
 
     private final StoredFile file;
     private final Scheduler scheduler;
     private final Reach reach;
     private final boolean refusesRawText;
+    private final boolean byFastparquet;
     private final Footer footer;
     private final List<RowGroup> groups;
     private final Set<String> hidingNaN = new TreeSet<>();
+    private final Set<String> falselyBounded = new TreeSet<>();
     private @Nullable String quirk;
     private boolean deferred;
 
@@ -88,6 +93,7 @@ final class ValueCheck {
         this.scheduler = scheduler;
         this.reach = reach;
         this.footer = footer;
+        this.byFastparquet = String.valueOf(metadata.getCreated_by()).startsWith("fastparquet");
         this.groups = metadata.getRow_groups().stream()
                 .filter(group -> group.getNum_rows() > 0)
                 .toList();
@@ -134,6 +140,10 @@ final class ValueCheck {
                         groups.get(i).getColumns().get(leaf).getMeta_data(),
                         source);
             }
+        }
+        if (quirk == null && !falselyBounded.isEmpty()) {
+            falselyBounded.addAll(hidingNaN);
+            quirk = "the statistics of '" + String.join("', '", falselyBounded) + "' leave values out";
         }
         return new Verdict(
                 quirk != null || hidingNaN.isEmpty()
@@ -201,6 +211,11 @@ final class ValueCheck {
         if (bounded && (kind == Kind.FLOAT || kind == Kind.DOUBLE)) {
             findHiddenNaN(chunk, stored, statistics, column.name());
         }
+        if (byFastparquet
+                && kind != Kind.INT96
+                && stored.getEncodings().stream().anyMatch(DICTIONARIES::contains)) {
+            findFalseBounds(chunk, stored, statistics, column);
+        }
         if (!mustRead && !boundsMatter) {
             return null;
         }
@@ -239,6 +254,25 @@ final class ValueCheck {
                 }
             });
         }
+    }
+
+    /** fastparquet takes a categorical column's bounds in the order of its categories, and other readers skip rows by them. */
+    private void findFalseBounds(Chunk chunk, ColumnMetaData stored, Statistics statistics, Column column) {
+        Leaf leaf = chunk.leaf();
+        Column asStored = new Column(0, leaf.name(), leaf.meaning().type(), false);
+        byte[] least = FileBounds.keyOf(
+                leaf, asStored, statistics.isSetMin_value() ? statistics.getMin_value() : statistics.getMin());
+        byte[] greatest = FileBounds.keyOf(
+                leaf, asStored, statistics.isSetMax_value() ? statistics.getMax_value() : statistics.getMax());
+        if (quirk != null || least == null || greatest == null) {
+            return;
+        }
+        visit(chunk, stored, (bytes, start, length) -> {
+            byte[] key = FileBounds.keyOf(leaf, asStored, Arrays.copyOfRange(bytes, start, start + length));
+            if (key != null && (Arrays.compareUnsigned(key, least) < 0 || Arrays.compareUnsigned(key, greatest) > 0)) {
+                falselyBounded.add(column.name());
+            }
+        });
     }
 
     /** Spares nearly every value its conversion: whole microseconds of these years pass each check. */

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -31,6 +32,30 @@ class HiddenNaNTest {
 
         assertThat(quirk(fixture, "a.parquet")).isEqualTo("null");
         assertThat(quirk(fixture, "b.parquet")).contains("hide a NaN");
+    }
+
+    @Test
+    void soIsAValueThatFastparquetLeftOutOfItsBounds(@TempDir Path folder) throws IOException {
+        Fixture fixture = new Fixture();
+        fixture.writeForeign(
+                folder.resolve("a.parquet"),
+                "required double kg;",
+                options -> options.withPageWriteChecksumEnabled(false),
+                300,
+                (row, i) -> row.add("kg", 1.5 + i % 3));
+        ByteBuffer bytes = ByteBuffer.wrap(new String(fixture.store.get("a.parquet"), ISO_8859_1)
+                        .replace("parquet-mr ", "fastparquet")
+                        .getBytes(ISO_8859_1))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        fixture.store.put("sorted.parquet", bytes.array().clone());
+        int middle = IntStream.range(0, bytes.limit())
+                .filter(at -> bytes.getDouble(at) == 2.5)
+                .findFirst()
+                .orElseThrow();
+        fixture.store.put("unsorted.parquet", bytes.putDouble(middle, 100).array());
+
+        assertThat(quirk(fixture, "sorted.parquet")).isEqualTo("null");
+        assertThat(quirk(fixture, "unsorted.parquet")).contains("leave values out");
     }
 
     private static String quirk(Fixture fixture, String name) {

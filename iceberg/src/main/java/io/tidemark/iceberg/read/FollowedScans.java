@@ -95,10 +95,15 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         refuseLineage(request);
         ObjectNode token = request.isObject() ? request.deepCopy() : Json.object();
         if (!request.hasNonNull("snapshot-id")) {
-            if (metadata.currentSnapshot() == null) {
+            long loaded = request.path(ScanPlanner.LOADED_SNAPSHOT)
+                    .asLong(
+                            metadata.currentSnapshot() == null
+                                    ? -1
+                                    : metadata.currentSnapshot().snapshotId());
+            if (loaded == -1) {
                 return Whole.EMPTY;
             }
-            token.put("snapshot-id", metadata.currentSnapshot().snapshotId()).put(ANY_SCHEMA, true);
+            token.put("snapshot-id", loaded).put(ANY_SCHEMA, true);
         }
         return resume(token.put("share", 0).put("shares", 1));
     }

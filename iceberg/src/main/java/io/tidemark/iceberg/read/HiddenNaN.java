@@ -4,13 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.format.parquet.ParquetSource;
 import java.util.Locale;
 
-/** A NaN that a file's statistics hide misleads only a filter on its column, so an appended file is refused for no other read. */
+/** A NaN that a file's statistics hide misleads only a filter on its column, so an appended file is refused for no other read. The same holds for false bounds. */
 final class HiddenNaN {
     private HiddenNaN() {}
 
     /** A file has this quirk only if it has no other, and it quotes each such column. */
     static boolean misleadsOnlyFilters(ParquetSource file, String quirk) {
-        return !file.outsideStore() && quirk.startsWith("the statistics of '") && quirk.endsWith("' hide a NaN");
+        return quirk.startsWith("the statistics of '")
+                && (quirk.endsWith("' leave values out") || (!file.outsideStore() && quirk.endsWith("' hide a NaN")));
     }
 
     static boolean misleads(JsonNode filter, String quirk) {

@@ -83,6 +83,11 @@ final class Lineage {
         if (restingPlaces && snapshot.compaction()) {
             addRestingPlaceBefore(snapshot, millis, manifestList);
         }
+        if (barriers && DataOperations.OVERWRITE.equals(summary.get(OPERATION)) && snapshot.parentId() != 0) {
+            // Its manifests do not name the files that it removed, and a changelog from a time begins after its
+            // barrier.
+            addMark(snapshot, millis);
+        }
         Long parent = chain.isEmpty() && afterGap ? Long.valueOf(parentIdOf(snapshot)) : lastId();
         chain.add(new Listed(
                 snapshot.id(), parent, snapshot.instant(), millis, summary, manifestList, snapshot.timeMillis()));
@@ -124,13 +129,18 @@ final class Lineage {
     /** Some readers look for an overwrite between their place and the current snapshot, and then read the whole table. */
     private void markLastOverwrite(Snapshot upsert, long timeMillis) {
         if (upsert.instant() == state.snapshots().lastEntry().getValue().lastWrite()) {
-            addUnreadable(
-                    (Long.MAX_VALUE - upsert.id()) ^ MARK_BIT,
-                    upsert.instant() - 1,
-                    timeMillis,
-                    Map.of(OPERATION, DataOperations.OVERWRITE, BARRIER, "true"),
-                    NOT_AN_APPEND);
+            addMark(upsert, timeMillis);
         }
+    }
+
+    /** Readers of appends pass over it, and a changelog fails on it. */
+    private void addMark(Snapshot overwrite, long timeMillis) {
+        addUnreadable(
+                (Long.MAX_VALUE - overwrite.id()) ^ MARK_BIT,
+                overwrite.instant() - 1,
+                timeMillis,
+                Map.of(OPERATION, DataOperations.OVERWRITE, BARRIER, "true"),
+                NOT_AN_APPEND);
     }
 
     /**

@@ -50,7 +50,12 @@ final class ManifestLists {
      * @param rewritten the files that readers would misread, and that only earlier snapshots still have
      * @param substituted see {@link Substitutes}
      */
-    record Load(Audience audience, boolean deletes, List<DataFile> substituted, List<DataFile> rewritten) {
+    record Load(
+            Audience audience,
+            boolean deletes,
+            List<DataFile> substituted,
+            List<DataFile> rewritten,
+            ListCheck.Listing listing) {
         static Load of(Storage context, TableState state, Audience audience) {
             return new Load(
                     audience,
@@ -59,7 +64,8 @@ final class ManifestLists {
                     state.files()
                             .with(FileTrait.WITH_QUIRK)
                             .filter(file -> !file.visibleAt(state.instant()))
-                            .toList());
+                            .toList(),
+                    new ListCheck.Listing(context.store(), state.paths()));
         }
     }
 
@@ -206,7 +212,7 @@ final class ManifestLists {
     private String list(String name, List<DataFile> own, Function<SnapshotFiles, List<Manifest.Stored>> manifests) {
         String path = folder.manifestList(name, () -> manifests.apply(filesIn(folder, own)));
         boolean current = snapshot.instant() == table.snapshots().lastKey();
-        return new ListCheck(context, table.state().paths(), folder, current).passes(path)
+        return new ListCheck(context, table.state().paths(), folder, current, load.listing).passes(path)
                 ? path
                 : folder.mending().manifestList(name, () -> manifests.apply(filesIn(folder.mending(), own)));
     }

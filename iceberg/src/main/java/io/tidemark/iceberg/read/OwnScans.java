@@ -72,9 +72,16 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         Long snapshotId = Json.read("plan request", () -> JsonUtil.getLongOrNull("snapshot-id", request));
         PlanRequest asked = new PlanRequest(request);
         Expression filter = asked.expression();
-        return (snapshotId == null ? table.current() : table.find(snapshotId))
+        return (snapshotId == null ? loadedBy(request) : table.find(snapshotId))
                 .map(snapshot -> plan(snapshot, asked, filter))
                 .orElse(Whole.EMPTY);
+    }
+
+    private Optional<Snapshot> loadedBy(JsonNode request) {
+        if (!(request.get(ScanPlanner.LOADED_SNAPSHOT) instanceof JsonNode loaded)) {
+            return table.current();
+        }
+        return loaded.asLong() == -1 ? Optional.empty() : table.find(loaded.asLong());
     }
 
     private Part plan(Snapshot snapshot, PlanRequest request, Expression filter) {

@@ -18,6 +18,9 @@ import org.apache.iceberg.PartitionSpec;
 
 /** Answers requests for plans, of own and followed tables alike: in pages, and in the client's {@link Dialect}. */
 public final class ScanPlanner {
+    /** In a request that names no snapshot, the one that its client has loaded, or -1 for an empty table. */
+    public static final String LOADED_SNAPSHOT = "loaded-snapshot-id";
+
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
     private static final int FILTER_BYTES_PER_PAGE = 2 << 20;
 

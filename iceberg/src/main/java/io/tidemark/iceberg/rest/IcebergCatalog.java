@@ -28,6 +28,7 @@ import io.tidemark.iceberg.write.Challenges;
 import io.tidemark.iceberg.write.Cookies;
 import io.tidemark.iceberg.write.Handle;
 import io.tidemark.iceberg.write.LoadMark;
+import io.tidemark.iceberg.write.LoadedSnapshot;
 import io.tidemark.iceberg.write.Sender;
 import io.tidemark.iceberg.write.SessionReads;
 import io.tidemark.iceberg.write.TableCommitter;
@@ -101,9 +102,16 @@ public final class IcebergCatalog {
 
         /** Tells the client what it has now seen of the table. */
         Reply leaving(Handle handle, SessionReads reads, Reply reply) {
+            return reply.withCookies(reads.asCookies(tablePath())).withCookie(handle.asCookie(tablePath()));
+        }
+
+        String tablePath() {
             String tables = path.replaceFirst("(/namespaces/[^/]+/(?:tables/[^/]+)?).*", "$1");
-            String table = MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables);
-            return reply.withCookies(reads.asCookies(table)).withCookie(handle.asCookie(table));
+            return MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables);
+        }
+
+        LoadedSnapshot loadedSnapshot() {
+            return new LoadedSnapshot(Cookies.of(headers));
         }
 
         JsonNode json() {
@@ -442,8 +450,11 @@ public final class IcebergCatalog {
         Optional<FollowedTable> followed = followed(table);
         if (followed.isPresent()) {
             ClientKind client = followed.get().isBetterPlannedBy(call.dialect) ? ClientKind.MANIFESTS : call.client;
-            return loaded(
-                    followed.get().metadataFor(call.dialect), followed.get().metadataLocation(), client);
+            return toHandle(
+                    call,
+                    followed.get().metadataFor(call.dialect),
+                    followed.get().metadataLocation(),
+                    client);
         }
         if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);
@@ -456,7 +467,7 @@ public final class IcebergCatalog {
         return marked(loaded, call, occasion, needsPlans ? ClientKind.PLANNING : call.client);
     }
 
-    private static Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
+    private Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
         SessionReads reads = call.reads(anew);
@@ -477,11 +488,23 @@ public final class IcebergCatalog {
             }
         }
         return call.leaving(
-                open.map(handle -> handle.refreshedTo(anew)).orElse(anew), reads, loaded(metadata, location, client));
+                open.map(handle -> handle.refreshedTo(anew)).orElse(anew),
+                reads,
+                toHandle(call, metadata, location, client));
+    }
+
+    private Reply toHandle(Call call, JsonNode metadata, @Nullable String location, ClientKind client) {
+        Reply reply = loaded(metadata, location, client);
+        return call.dialect.mayBePython() && server.levelOfNewTables() >= LoadedSnapshot.FEATURE_LEVEL
+                ? reply.withCookies(call.loadedSnapshot().cookiesAfter(metadata, call.tablePath()))
+                : reply;
     }
 
     private Reply plan(Call call) {
         JsonNode request = PreferredPredicates.inOlderForm(call.json());
+        if (request instanceof ObjectNode fields) {
+            call.loadedSnapshot().id().ifPresent(id -> fields.put(ScanPlanner.LOADED_SNAPSHOT, id));
+        }
         if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {
             return Reply.of(followed.plan(request, planning(call)));
         }

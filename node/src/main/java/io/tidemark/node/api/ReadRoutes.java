@@ -171,6 +171,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
             NewPartitions.noteDistinctKeys(
                     server,
                     table,
+                    found.instant(),
                     now -> now.findIndex(Paths.index(exchange))
                             .filter(index -> table.indexes().containsKey(index.id())
                                     && index.spec().terms().identifyRowsOf(now.schema()))

@@ -1,12 +1,14 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.timeline.state.DistinctKeys;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -17,6 +19,10 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
 
     public static <T> TableAltered noting(HeaderNote<T> note, T value) {
         return new TableAltered(null, Map.copyOf(note.of(value)), List.of());
+    }
+
+    public static TableAltered notingDistinctKeys(long instant, TableState state) {
+        return new TableAltered(null, new TreeMap<>(DistinctKeys.foundAt(instant, state)), List.of());
     }
 
     @Override

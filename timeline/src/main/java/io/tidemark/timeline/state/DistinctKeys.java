@@ -2,12 +2,15 @@ package io.tidemark.timeline.state;
 
 import io.tidemark.format.schema.Schema;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Whether no two live rows share a record key. Every commit replaces the rows of its keys except a first import, so
  * it is enough to check that once. Engines leave out groupings and joins on the strength of a key, and so hear of it only then.
  */
 public final class DistinctKeys {
+    private static final int LEVEL_OF_INSTANTS = 5;
+
     private DistinctKeys() {}
 
     public static boolean areInDoubt(TableState state) {
@@ -22,16 +25,38 @@ public final class DistinctKeys {
     /** The table as Iceberg clients and exports see it. */
     public static TableHeader headerForEngines(TableState state) {
         Schema schema = state.schema();
-        return areInDoubt(state)
+        return areInDoubt(state) || wereInDoubt(state)
                 ? state.header().withSchema(new Schema(schema.columns(), List.of(), schema.reservedIds()))
                 : state.header();
+    }
+
+    /** The properties that note distinct keys at that instant. */
+    public static Map<String, String> foundAt(long instant, TableState state) {
+        var notes = HeaderNote.DISTINCT_KEYS.of(true);
+        return state.header().level() < LEVEL_OF_INSTANTS ? notes : notes.plusAll(HeaderNote.DISTINCT_FROM.of(instant));
+    }
+
+    /** Engines apply the key to every snapshot, also to one from before the write that mended its duplicates. */
+    private static boolean wereInDoubt(TableState state) {
+        if (!state.schema().keyed() || state.snapshots().isEmpty()) {
+            return false;
+        }
+        long proved = HeaderNote.DISTINCT_FROM.in(state.header()).orElse(areNoted(state) ? 0 : state.instant());
+        var atProof = state.snapshots().floorEntry(proved);
+        long oldest = state.snapshots().firstKey();
+        return atProof != null
+                && atProof.getValue().lastWrite() > oldest
+                && hasImportedRows(state, oldest)
+                && (areNoted(state) || !hasImportedRows(state, state.instant()));
+    }
+
+    private static boolean hasImportedRows(TableState state, long instant) {
+        return state.filesAt(instant, FileTrait.NOT_UPSERTED).findAny().isPresent();
     }
 
     private static boolean showInState(TableState state) {
         return state.indexes().values().stream()
                         .anyMatch(index -> index.duplicateKeys() instanceof Long count && count == 0)
-                || state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
-                        .findAny()
-                        .isEmpty();
+                || !hasImportedRows(state, state.instant());
     }
 }

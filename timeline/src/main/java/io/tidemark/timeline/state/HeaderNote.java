@@ -23,6 +23,9 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     public static final HeaderNote<Boolean> REVIVED_ROWS = flag("tidemark.revived-rows");
     /** The first import is known to have left no duplicates. See {@link DistinctKeys}. */
     public static final HeaderNote<Boolean> DISTINCT_KEYS = flag("tidemark.distinct-keys");
+    /** The instant at which the keys were found distinct, unless that was the first import's. */
+    static final HeaderNote<Long> DISTINCT_FROM = new HeaderNote<>("tidemark.distinct-from", Long.class, Long::valueOf);
+
     /** The ids of the columns whose type was taken from a file, apart by commas. */
     public static final HeaderNote<String> GUESSED_COLUMNS = text("tidemark.guessed-columns");
     /** How many of the first columns a file must have. */
@@ -45,6 +48,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             PASSED_MILLIS,
             REVIVED_ROWS,
             DISTINCT_KEYS,
+            DISTINCT_FROM,
             GUESSED_COLUMNS,
             EXPECTED_COLUMNS,
             EARLIER_COLUMNS,

@@ -1,0 +1,45 @@
+package io.tidemark.iceberg.write;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The newest snapshot of a table that a client's session has loaded, which PyIceberg's plans mean and do not name. It is the
+ * name of a cookie, so that of two replies which cross, the older cannot replace the newer.
+ */
+public record LoadedSnapshot(Cookies cookies) {
+    /** A load from an older server would leave the cookie behind its handle. */
+    public static final int FEATURE_LEVEL = 5;
+
+    private static final String PREFIX = Cookies.PREFIX + "loaded.";
+    private static final Pattern FORM = Pattern.compile(Pattern.quote(PREFIX) + "([0-9]{1,18})\\.([0-9a-f]{1,16})");
+
+    /** It is -1 for an empty table. */
+    public Optional<Long> id() {
+        return received()
+                .max(Comparator.comparingLong(name -> Long.parseLong(name.group(1))))
+                .map(name -> Long.parseUnsignedLong(name.group(2), 16));
+    }
+
+    public List<String> cookiesAfter(JsonNode metadata, String tablePath) {
+        String name = PREFIX + metadata.path("last-updated-ms").asLong() + "."
+                + Long.toHexString(metadata.path("current-snapshot-id").asLong(-1));
+        return Stream.concat(
+                        Stream.of(name + "=1"),
+                        received()
+                                .map(Matcher::group)
+                                .filter(old -> !old.equals(name))
+                                .map(old -> old + "=; Max-Age=0"))
+                .map(cookie -> cookie + "; Path=" + tablePath)
+                .toList();
+    }
+
+    private Stream<Matcher> received() {
+        return cookies.names().map(FORM::matcher).filter(Matcher::matches);
+    }
+}
