@@ -29,7 +29,9 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -474,6 +476,21 @@ class UnclearInputTest {
         copy("odd-keys.parquet");
         shell.ok("import odd lake/odd-keys.parquet");
         assertThat(site.client.get("/v1/tables/odd/rows").toString()).contains("(fe)\":41", "(ff)\":42");
+    }
+
+    @Test
+    void aRewriteThatKeepsTheFooterIsNoticedByItsDigest() throws IOException {
+        String rows = new Random(1)
+                .longs(50_000)
+                .mapToObj(id -> "{\"id\": " + id + "}")
+                .collect(Collectors.joining("\n"));
+        Path file = save("corrected/a", "id:long", rows);
+        shell.ok("import corrected lake/corrected");
+        shell.ok("repair corrected --digest");
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[1000]++;
+        Files.write(file, bytes);
+        shell.fails(ExitCode.INVALID, "import corrected lake/corrected", "has been rewritten");
     }
 
     private static Path save(String name, String columns, String rows) throws IOException {

@@ -22,11 +22,4 @@ public record FileVersion(
     public static long pathOf(String location) {
         return ReceiptKey.of(location).high();
     }
-
-    /** As far as both tell. A copy or a restore changes the ETag alone. */
-    public boolean hasContentOf(FileVersion other) {
-        return size == other.size
-                && footerChecksum == other.footerChecksum
-                && (digest == null || other.digest == null || digest.equals(other.digest));
-    }
 }

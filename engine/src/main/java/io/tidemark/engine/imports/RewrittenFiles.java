@@ -5,6 +5,7 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.identity.ContentDigest;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
@@ -48,9 +49,7 @@ record RewrittenFiles(Storage node, TableState table) {
         }
         node.scheduler().map(List.copyOf(others.values()), PARALLEL_READS, then -> {
             ObjectInfo now = Objects.requireNonNull(doubted.get(then.path()));
-            if (now.size() != then.size()
-                    || !then.hasContentOf(
-                            FileVersion.of(node.parquet().inspectUnchecked(now.location(), _ -> Binding.BY_NAME)))) {
+            if (now.size() != then.size() || !hasContentOf(then, now)) {
                 throw ErrorCode.INVALID.error(
                         "Cannot import " + now.location() + ": it has been rewritten since table '"
                                 + table.name()
@@ -59,5 +58,15 @@ record RewrittenFiles(Storage node, TableState table) {
             }
             return then;
         });
+    }
+
+    /** A copy or a restore changes the ETag alone. With no digest, only the footer can tell. */
+    private boolean hasContentOf(FileVersion then, ObjectInfo now) {
+        return then.digest() instanceof String digest
+                ? digest.equals(ContentDigest.of(node.store(), now, _ -> {}))
+                : then.footerChecksum()
+                        == node.parquet()
+                                .inspectUnchecked(now.location(), _ -> Binding.BY_NAME)
+                                .footerChecksum();
     }
 }
