@@ -12,6 +12,7 @@ import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.engine.lookup.TableSource;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -384,22 +386,21 @@ class PanelTest {
     @Test
     void aPastOutageIsForgotten() {
         tell(1, story -> {
-            Machine old = story.cluster.sequencer();
-            List<Machine> seated = story.cluster.machines();
-            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
+            long instant = story.client.table().instant();
+            BooleanSupplier doesWithoutTheStore = () -> story.client.ask("state", (server, _) -> {
+                TableSource table = server.reader(Cluster.TABLE).source();
+                table.including(instant);
+                return table.storeIsAway();
+            });
             Duration outage = Duration.ofSeconds(4);
             story.cluster.faults().refuse(_ -> true, _ -> ErrorCode.UNAVAILABLE.error("Away"), outage);
             story.client.process().sleep(outage.dividedBy(2));
-            assertThat(tagsOn(story, old, known)).containsExactly("old");
+            assertThat(doesWithoutTheStore.getAsBoolean()).isTrue();
+
             // The leases lapse while nobody reads.
             story.client.process().sleep(Duration.ofMinutes(1));
 
-            Machine newcomer = story.cluster.addServer();
-            seated.forEach(node -> cut(story, node.name(), newcomer.name()));
-            writeThrough(story, newcomer);
-            story.client.execute(new DropTable());
-
-            assertThatThrownBy(() -> tagsOn(story, old, known)).isInstanceOf(TidemarkException.class);
+            assertThat(doesWithoutTheStore.getAsBoolean()).isFalse();
         });
     }
 
