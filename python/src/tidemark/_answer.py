@@ -3,10 +3,10 @@ import zlib
 from collections.abc import Iterator, Mapping
 
 import pyarrow as pa
-import urllib3
 from urllib3.exceptions import HTTPError, ProtocolError
 
 from ._errors import TidemarkError
+from ._reply import Reply
 from ._servers import Server, Servers
 
 ACCEPT_ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
@@ -25,7 +25,7 @@ class Answer(io.RawIOBase):
     def __init__(self, servers: Servers, path: str, request: Mapping[str, object]) -> None:
         self._servers = servers
         self._path = path
-        self._reply: urllib3.BaseHTTPResponse | None = None
+        self._reply: Reply | None = None
         self._reply = servers.retry(lambda server: server.open("POST", path, request, ACCEPT_ARROW))
         self.instant = int(self._reply.headers["Tidemark-Instant"])
         self.snapshot_id = _snapshot_of(self._reply)
@@ -60,7 +60,7 @@ class Answer(io.RawIOBase):
                     self.next_page = metadata[b"next"].decode()
                 yield batch
             if self._reply is not None:
-                self._reply.drain_conn()
+                self._reply.drain()
 
     def _read_on(self, server: Server, size: int) -> bytes:
         try:
@@ -73,7 +73,7 @@ class Answer(io.RawIOBase):
                 raise self._cut_short("The server's log has the cause.") from cut
             raise
 
-    def _rejoin(self, server: Server) -> urllib3.BaseHTTPResponse:
+    def _rejoin(self, server: Server) -> Reply:
         reply = self._reply = server.open("POST", self._path, self._pinned, ACCEPT_ARROW)
         checksum = 0
         for left in range(self._given_bytes, 0, -SKIP_BYTES):
@@ -85,14 +85,13 @@ class Answer(io.RawIOBase):
     def _hang_up(self) -> None:
         if self._reply is not None:
             self._reply.close()
-            self._reply.release_conn()
             self._reply = None
 
     def _cut_short(self, advice: str) -> TidemarkError:
         return TidemarkError("unavailable", f"The rows at instant {self.instant} were cut short. {advice}")
 
 
-def _exactly(reply: urllib3.BaseHTTPResponse, size: int) -> bytes:
+def _exactly(reply: Reply, size: int) -> bytes:
     """Arrow reads nothing after its closing mark, and would take an earlier end for that mark."""
     data = b""
     while len(data) < size:
@@ -103,6 +102,6 @@ def _exactly(reply: urllib3.BaseHTTPResponse, size: int) -> bytes:
     return data
 
 
-def _snapshot_of(reply: urllib3.BaseHTTPResponse) -> int | None:
+def _snapshot_of(reply: Reply) -> int | None:
     text = reply.headers.get("Tidemark-Snapshot")
     return None if text is None else int(text)

@@ -10,6 +10,7 @@ from urllib3.exceptions import HTTPError
 
 from ._errors import TidemarkError
 from ._json import to_json
+from ._reply import Reply
 
 T = TypeVar("T")
 
@@ -31,8 +32,8 @@ class Server:
         self.url = url.rstrip("/")
         self._pool = pool
 
-    def open(self, method: str, path: str, body: object, headers: Mapping[str, str]) -> urllib3.BaseHTTPResponse:
-        reply = self._pool.request(
+    def open(self, method: str, path: str, body: object, headers: Mapping[str, str]) -> Reply:
+        response = self._pool.request(
             method,
             self.url + path,
             json=to_json(body),
@@ -41,6 +42,7 @@ class Server:
             redirect=False,
             retries=False,
         )
+        reply = Reply(response)
         if reply.status != 200:
             raise _error_in(reply)
         return reply
@@ -92,19 +94,19 @@ class Servers:
         server = self._servers[position]
         try:
             return attempt(server)
-        except (_TryAgain, HTTPError, json.JSONDecodeError) as failure:
+        except (_TryAgain, HTTPError, json.JSONDecodeError, UnicodeDecodeError) as failure:
             if any(isinstance(cause, ssl.SSLCertVerificationError) for cause in failure.args):
                 raise TidemarkError("unauthorized", f"Cannot trust {server.url}: {failure}") from failure
             self._current = (position + 1) % len(self._servers)
             raise _TryAgain(f"{server.url}: {failure}") from failure
 
 
-def _error_in(reply: urllib3.BaseHTTPResponse) -> Exception:
+def _error_in(reply: Reply) -> Exception:
     try:
         error = reply.json()
         code, message = error["error"], error["message"]
     except (ValueError, KeyError, TypeError):
-        code = "unavailable" if reply.status >= 500 else "internal"
+        code = "unavailable" if reply.status >= 500 or not reply.has_proven_end() else "internal"
         message = f"The reply has HTTP status {reply.status}. Check that it is from a Tidemark server."
     # A proxy's own error says nothing of what the server did.
     if code == "unavailable" or reply.status in (429, 502, 503, 504):

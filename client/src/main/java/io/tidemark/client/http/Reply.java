@@ -1,5 +1,7 @@
 package io.tidemark.client.http;
 
+import java.io.SequenceInputStream;
+import java.io.ByteArrayInputStream;
 import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,10 +78,20 @@ public final class Reply extends InputStream {
         return watched(() -> {
             head = connections.open(request);
             if (head.getEntity() != null) {
-                body = head.getEntity().getContent();
+                body = bodyAfterWholeHead(head.getEntity());
             }
             return head.getCode();
         });
+    }
+
+    /** HttpClient takes a closed connection for the end of the headers, and then for that of a body with no length. */
+    private static InputStream bodyAfterWholeHead(HttpEntity entity) throws IOException {
+        if (!entity.isChunked() && entity.getContentLength() < 0) {
+            throw new IOException("the reply has neither a length nor chunks, so it may have been cut short");
+        }
+        InputStream content = entity.getContent();
+        // Only the body's start, or its proper end, shows that the last header is whole.
+        return new SequenceInputStream(new ByteArrayInputStream(content.readNBytes(1)), content);
     }
 
     public Optional<String> header(String name) {

@@ -1,5 +1,6 @@
 package io.tidemark.node.http;
 
+import org.apache.hc.core5.http.HttpEntity;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
@@ -207,7 +208,7 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
         try {
             Future<?> deadline = deadlines.schedule(request::cancel, timeout.toNanos(), TimeUnit.NANOSECONDS);
             try {
-                return client.execute(request, handler);
+                return client.execute(request, reply -> handler.handleResponse(withProvenEnd(reply)));
             } finally {
                 deadline.cancel(false);
             }
@@ -218,6 +219,14 @@ public final class HttpTransport implements Transport, Acquaintances.Wire, AutoC
             }
             throw unavailable(url, request.isCancelled() ? "no reply in " + timeout.toMillis() + " ms" : e.toString());
         }
+    }
+
+    /** HttpClient takes a closed connection for the end of the headers, and then for that of a body with no length. */
+    private static ClassicHttpResponse withProvenEnd(ClassicHttpResponse reply) throws IOException {
+        if (reply.getEntity() instanceof HttpEntity body && !body.isChunked() && body.getContentLength() < 0) {
+            throw new IOException("the reply has neither a length nor chunks, so it may have been cut short");
+        }
+        return reply;
     }
 
     private byte[] body(String url, HttpUriRequestBase request, ClassicHttpResponse reply) throws IOException {

@@ -1,5 +1,7 @@
 package io.tidemark.engine.cluster.rpc;
 
+import io.tidemark.core.TidemarkException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.timeline.log.Smile;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,15 @@ public record Result(byte[] value, @Nullable Failure failure) {
         if (failure != null) {
             throw failure.toException();
         }
-        return Smile.read(value, type);
+        return decode(value, type);
+    }
+
+    /** An {@code invalid} would tell the caller that its request was not carried out. */
+    static <R> R decode(byte[] reply, Class<R> type) {
+        try {
+            return Smile.read(reply, type);
+        } catch (TidemarkException e) {
+            throw ErrorCode.UNAVAILABLE.error("Cannot read another node's reply: " + e.getMessage(), e);
+        }
     }
 }
