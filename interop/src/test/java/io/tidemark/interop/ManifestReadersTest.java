@@ -298,6 +298,29 @@ class ManifestReadersTest extends WithJavaCatalog {
                 .containsAll(values);
     }
 
+    @Test
+    void aFloatIsFoundThoughItsShortestTextIsAnotherNumberAsADouble() throws IOException {
+        List<Float> values = List.of(-Float.MAX_VALUE, 7.038531e-26f, 0.1f, Float.MAX_VALUE);
+        cluster.client
+                .createTable("shortest", List.of(new ColumnDefinition("v", "float", true)), List.of(), null)
+                .writer()
+                .write("a", values.stream().map(value -> new Object[] {value}).toList())
+                .instantOrThrow();
+        Table table = catalog.loadTable(TableIdentifier.of("default", "shortest"));
+        for (Float literal : values) {
+            for (Expression filter : List.<Expression>of(
+                    Expressions.equal("v", literal),
+                    Expressions.lessThanOrEqual("v", literal),
+                    Expressions.not(Expressions.lessThan("v", literal)),
+                    Expressions.in("v", literal, 1f))) {
+                Evaluator own = new Evaluator(table.schema().asStruct(), filter);
+                assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))
+                        .as("%s", filter)
+                        .isEqualTo(values.stream().filter(value -> own.eval(GenericRecord.create(table.schema()).copy("v", value))).toList());
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"float", "double"})
     void anInfiniteLiteralFindsWhatIcebergsOrderGives(String type) throws IOException {

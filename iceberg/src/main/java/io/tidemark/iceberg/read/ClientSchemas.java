@@ -24,6 +24,10 @@ record ClientSchemas(Schema today, List<Schema> theirs, Schema stored) {
         return theirs.stream().flatMap(schema -> Stream.ofNullable(find(schema, name)));
     }
 
+    boolean meansOnlyFloats(String name) {
+        return meaningsOf(name).map(field -> field.type().typeId()).distinct().toList().equals(List.of(TypeID.FLOAT));
+    }
+
     /** Unknown if the name may mean columns of several types that the snapshot has. */
     TypeID storedTypeOf(String name) {
         if (stored.sameSchema(today) && find(today, name) instanceof NestedField now) {

@@ -1,5 +1,6 @@
 package io.tidemark.iceberg.read;
 
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -71,7 +72,31 @@ public enum Dialect {
         if (!(request instanceof ObjectNode sent) || !sent.hasNonNull("filter")) {
             return request;
         }
-        return sent.deepCopy().set("filter", new InfiniteLiterals(schemas).replacedIn(sent.get("filter")));
+        ObjectNode understood = sent.deepCopy();
+        if (mayBeJava()) {
+            understood.get("filter").findParents("term").stream()
+                    .filter(predicate -> schemas.meansOnlyFloats(predicate.get("term").asText()))
+                    .forEach(Dialect::spellFloatsExactly);
+        }
+        return understood.set("filter", new InfiniteLiterals(schemas).replacedIn(understood.get("filter")));
+    }
+
+    /** Java sends a float's shortest text and reads it as a double, which may lie beyond the floats or round to another. */
+    private static void spellFloatsExactly(JsonNode predicate) {
+        List<JsonNode> exact = PlanRequest.literalsOf(predicate).map(Dialect::exactFloat).toList();
+        if (predicate.has("values")) {
+            ((ObjectNode) predicate).putArray("values").addAll(exact);
+        } else if (predicate.has("value")) {
+            ((ObjectNode) predicate).set("value", exact.getFirst());
+        }
+    }
+
+    private static JsonNode exactFloat(JsonNode literal) {
+        if (!literal.isDouble()) {
+            return literal;
+        }
+        float meant = Float.parseFloat(literal.asText());
+        return Double.parseDouble(Float.toString(meant)) == literal.doubleValue() ? DoubleNode.valueOf(meant) : literal;
     }
 
     /** Whether the client may skip a file, or a test of its rows, by the partition that a plan gives it. */

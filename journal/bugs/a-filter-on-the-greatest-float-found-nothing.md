@@ -1,0 +1,13 @@
+# A filter on the greatest float found nothing
+
+**Found by** an outside test of clients, with stock Spark.
+
+**How it showed.** Through the catalog, `depth = float('-3.4028235e38')` gave none of its 10 rows, and a list missed `7.038531e-26`.
+
+**The cause.** Iceberg Java sends a float's shortest text, and its parser reads that as a double. The first then lies beyond the floats, so the filter folds to false, on the server and again in the client's copy of the residual. The second is rounded twice, to its neighbour.
+
+**The fix.** `Dialect.understand` replaces a float column's literal by the exact double, if it is some float's shortest text. A name that may also mean a column that was widened to double is left as it is, since `0.1` is another number there. So such a column may still have the fault for a client that holds its old schema.
+
+**The cost.** A residual's floats have more digits.
+
+**The test** is `ManifestReadersTest.aFloatIsFoundThoughItsShortestTextIsAnotherNumberAsADouble`.
