@@ -1,5 +1,10 @@
 package io.tidemark.trino;
 
+import java.util.stream.IntStream;
+import io.trino.spi.block.RowBlock;
+import io.trino.spi.block.ArrayBlock;
+import io.trino.spi.block.MapBlock;
+import io.trino.spi.block.ColumnarMap;
 import com.google.inject.Injector;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoInputFile;
@@ -60,7 +65,7 @@ record RowsDecoder(Injector iceberg) {
                 .toList();
     }
 
-    /** Empty if the rows are too large, or their columns are not as the query knows them. */
+    /** Empty if the rows are too large, or their columns may not be as Trino reads them. */
     Optional<List<RowsSplit>> splitsOf(ConnectorSession session, IcebergTableHandle table, byte[] parquet)
             throws IOException {
         MemoryFileSystem files = new MemoryFileSystem();
@@ -152,6 +157,9 @@ record RowsDecoder(Injector iceberg) {
         long bytes = 0;
         while (!pages.isFinished()) {
             Page page = pages.getNextSourcePage() instanceof SourcePage next ? next.getPage() : new Page(0);
+            if (IntStream.range(0, page.getChannelCount()).mapToObj(page::getBlock).anyMatch(RowsDecoder::hasStructOfNulls)) {
+                return Optional.empty();
+            }
             for (int row = 0; row < page.getPositionCount(); row++) {
                 if (passes(page, row, columns, enforced)) {
                     append(page, row, rows);
@@ -167,6 +175,22 @@ record RowsDecoder(Injector iceberg) {
         }
         splits.add(drain(rows, columns, received));
         return Optional.of(splits);
+    }
+
+    /** Trino reads such a struct as null if its file has none of the fields, and only the file can tell. */
+    private static boolean hasStructOfNulls(Block values) {
+        return IntStream.range(0, values.getPositionCount()).filter(row -> !values.isNull(row)).anyMatch(row -> {
+            int at = values.getUnderlyingValuePosition(row);
+            return switch (values.getUnderlyingValueBlock()) {
+                case RowBlock structs -> {
+                    List<Block> fields = RowBlock.getRowFieldsFromBlock(structs.getRegion(at, 1));
+                    yield fields.stream().allMatch(field -> field.isNull(0)) || fields.stream().anyMatch(RowsDecoder::hasStructOfNulls);
+                }
+                case ArrayBlock lists -> hasStructOfNulls(lists.getArray(at));
+                case MapBlock maps -> hasStructOfNulls(ColumnarMap.toColumnarMap(maps.getRegion(at, 1)).getValuesBlock());
+                default -> false;
+            };
+        });
     }
 
     private static boolean passes(
