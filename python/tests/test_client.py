@@ -161,6 +161,35 @@ class ClientTest(unittest.TestCase):
             with self.subTest(keep):
                 self.assertEqual(ids(self.through(cut(keep)).index("id").batches(between())), [0, 1, 2])
 
+    def test_a_reply_that_is_cut_in_its_headers_is_asked_for_again(self):
+        self.numbers(1)
+        for number in range(1, 12):
+            self.write([{"id": number, "text": "é"}])
+
+        def cut_head(exchange):
+            reply = exchange.forward()
+            exchange.wfile.write(head.format(reply.status, reply.headers.get("Tidemark-Instant"))[:keep].encode())
+
+        head = "HTTP/1.1 {} OK\r\nTransfer-Encoding: chunked\r\nTidemark-Instant: {}\r\n\r\n"
+        proxy = self.enterContext(Proxy(servers[0]["url"], []))
+        index = self.enterContext(Client(proxy.url, token=TOKEN)).table(self.table.name).index("id")
+        for keep in range(len(head) + 2):
+            with self.subTest(keep):
+                proxy.faults.append(cut_head)
+                self.assertEqual(sorted(ids(index.batches(between()))), list(range(12)))
+                proxy.faults.append(cut_head)
+                self.assertEqual(index.count(between()), 12)
+                proxy.faults.append(cut_head)
+                with self.raises("invalid"):
+                    index.count(equals("x"))
+
+    def test_bytes_find_the_text_that_they_spell(self):
+        self.create(code="string", id="long")
+        self.write([{"code": "B17", "id": 1}, {"code": "QjE3", "id": 1234}])
+        self.assertEqual(ids(self.build("code").batches(equals(b"B17"))), [1])
+        with self.raises("invalid"):
+            self.build("id").count(equals(b"\xd7m\xf8"))
+
     def test_a_stream_goes_on_at_its_own_instant(self):
         self.numbers(3000, width=1000)
         reader = self.through(cut(1_500_000), cut(2_500_000)).index("id").batches(between())

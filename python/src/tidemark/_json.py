@@ -1,7 +1,7 @@
 import base64
 import math
 from collections.abc import Mapping, Sequence
-from datetime import date
+from datetime import date, time, timedelta
 from decimal import Decimal
 from uuid import UUID
 
@@ -22,7 +22,9 @@ def to_json(value: object) -> object:
         case date():
             return value.isoformat()
         case bytes() | bytearray() | memoryview():
-            return base64.b64encode(value).decode()
+            return {"base64": base64.b64encode(value).decode()}
+        case time() | timedelta():
+            raise TypeError(f"Cannot send a {type(value).__name__}: give the number that its column holds")
         case pa.Scalar():
             return to_json(value.as_py())
         case Mapping():

@@ -55,6 +55,10 @@ public final class Match {
         if (value instanceof Object[] values) {
             return jsonOf(Arrays.asList(values));
         }
+        // As plain text, their Base64 would be taken for the value of any column but a binary one.
+        if (value instanceof byte[] bytes) {
+            return Json.object().put("base64", Values.text(Type.Primitive.BINARY, bytes));
+        }
         // The server reads text as a value of the column's type.
         return value == null
                 ? Json.MAPPER.nullNode()

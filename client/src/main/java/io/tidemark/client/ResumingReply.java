@@ -9,9 +9,12 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.format.text.MediaType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,6 +25,7 @@ final class ResumingReply extends InputStream {
     /** A reply that keeps ending at one place has a fault that no other server will mend. */
     private static final int MOST_TRIES_AT_ONE_PLACE = 3;
 
+    private static final String TERMS = "Tidemark-Terms";
     private static final int SKIP_BYTES = 1 << 16;
 
     interface Reader<T> {
@@ -34,6 +38,7 @@ final class ResumingReply extends InputStream {
     private final long instant;
     private final Optional<Long> snapshotId;
     private final Optional<Long> columnCount;
+    private final Optional<String> terms;
     private final CRC32C given = new CRC32C();
     private List<String> columns = List.of();
     private long position;
@@ -50,6 +55,7 @@ final class ResumingReply extends InputStream {
         this.instant = Long.parseLong(
                 reply.header("Tidemark-Instant").orElseThrow(() -> new IOException("the reply names no instant")));
         this.snapshotId = snapshotOf(reply);
+        this.terms = reply.header(TERMS);
         this.columnCount = reply.header("Tidemark-Columns").map(Long::valueOf);
     }
 
@@ -67,6 +73,17 @@ final class ResumingReply extends InputStream {
 
     Optional<Long> snapshotId() {
         return snapshotId;
+    }
+
+    Optional<List<String>> indexTerms() {
+        return terms.map(all -> Stream.of(all.split(","))
+                .map(term -> URLDecoder.decode(term, StandardCharsets.UTF_8))
+                .toList());
+    }
+
+    /** A server of an earlier release names none. */
+    private boolean hasSameTerms(Reply again) {
+        return terms.isEmpty() || again.header(TERMS).or(() -> terms).equals(terms);
     }
 
     void noteColumns(List<String> names) {
@@ -128,7 +145,8 @@ final class ResumingReply extends InputStream {
         return servers.send(call.apply(asked.pinnedAt(instant)), again -> {
             reply = again;
             rows = again.rows();
-            return closed || (snapshotOf(again).equals(snapshotId) && skipGiven() == given.getValue());
+            return closed
+                    || (snapshotOf(again).equals(snapshotId) && hasSameTerms(again) && skipGiven() == given.getValue());
         });
     }
 

@@ -67,6 +67,11 @@ public final class Rows implements Iterable<Object[]>, AutoCloseable {
         return reply.snapshotId();
     }
 
+    /** For a lookup: the terms that its index had as it answered. They change if it is made again, or a source renames a column. */
+    public Optional<List<String>> indexTerms() {
+        return reply.indexTerms();
+    }
+
     /** The names and types of each row's values. */
     public List<Column> columns() {
         return Collections.unmodifiableList(columns);

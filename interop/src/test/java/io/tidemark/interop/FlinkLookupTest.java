@@ -13,6 +13,7 @@ import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.node.local.LocalNode;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -213,6 +214,42 @@ class FlinkLookupTest {
         create("mistyped", Field::type);
         assertRefused(
                 "mistyped", "id BIGINT, ts TIMESTAMP(3)", "t.id = CAST(n AS BIGINT)", "declare it as TIMESTAMP(6)");
+    }
+
+    @Test
+    void aJoinThatCannotFindItsRowsFailsAlsoUnderAHintToRetry() throws Exception {
+        Table table = cluster.client.createTable(
+                "remade",
+                List.of(new ColumnDefinition("a", "string", true), new ColumnDefinition("b", "string", true)),
+                List.of(),
+                null);
+        table.writer().write("load", List.<Object[]>of(new Object[] {"key", "found"}));
+        table.createIndex(IndexDefinition.of("i", "a", "b")).awaitReady();
+        Path keys = Files.createDirectories(folder.resolve("keys"));
+        Files.writeString(keys.resolve("first"), "key");
+        List<String> statements = List.of(
+                Flink.addConnector(Launchers.FLINK),
+                Flink.lookupTable("remade", "a STRING, b STRING", cluster.nodes.serverUrls(), "remade"),
+                "CREATE TABLE asked (k STRING, now AS PROCTIME()) WITH ('connector' = 'filesystem', 'path' = '"
+                        + keys.toUri() + "', 'format' = 'raw', 'source.monitor-interval' = '100 ms')",
+                """
+                SELECT /*+ LOOKUP('table' = 't', 'retry-predicate' = 'lookup_miss', 'retry-strategy' = 'fixed_delay',
+                  'fixed-delay' = '10 ms', 'max-attempts' = '2') */ b
+                FROM asked LEFT JOIN remade FOR SYSTEM_TIME AS OF asked.now t ON a = k""");
+        try (Flink job = new Flink(
+                Launchers.FLINK,
+                folder.resolve("remade"),
+                Map.of("parallelism.default", "1", "restart-strategy.type", "none"),
+                statements)) {
+            await().atMost(PATIENCE).until(() -> !job.running() || !job.rows().isEmpty());
+            job.checkNotFailed();
+            table.index("i").drop();
+            table.createIndex(IndexDefinition.of("i", "b", "a")).awaitReady();
+            Files.move(Files.writeString(folder.resolve("second"), "key"), keys.resolve("second"));
+            await().atMost(PATIENCE).until(() -> !job.running() || job.rows().size() > 1);
+            assertThat(job.rows()).containsExactly("+I[found]");
+            assertThatThrownBy(job::checkNotFailed).hasMessageContaining("is now on [b, a]");
+        }
     }
 
     private static void assertRefused(String table, String columns, String on, String advice) throws IOException {

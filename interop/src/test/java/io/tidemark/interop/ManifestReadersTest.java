@@ -316,7 +316,10 @@ class ManifestReadersTest extends WithJavaCatalog {
                 Evaluator own = new Evaluator(table.schema().asStruct(), filter);
                 assertThat(firstColumn(IcebergGenerics.read(table).where(filter)))
                         .as("%s", filter)
-                        .isEqualTo(values.stream().filter(value -> own.eval(GenericRecord.create(table.schema()).copy("v", value))).toList());
+                        .isEqualTo(values.stream()
+                                .filter(value -> own.eval(
+                                        GenericRecord.create(table.schema()).copy("v", value)))
+                                .toList());
             }
         }
     }

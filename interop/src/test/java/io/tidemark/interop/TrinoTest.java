@@ -256,14 +256,20 @@ class TrinoTest {
 
     @Test
     void aStructWhoseFieldsWereReplacedIsReadByTrino() {
-        trino.sql("CREATE TABLE stock.db.replaced AS SELECT id, CAST(ROW(id, ROW(id)) AS ROW(n bigint, address ROW(zip bigint))) who "
-                + "FROM TABLE(sequence(1, 50)) AS numbers(id)");
-        cluster.client.follow("replaced", "lake", "db.replaced", null).createIndex(IndexDefinition.of("id", "id")).awaitReady();
+        trino.sql(
+                "CREATE TABLE stock.db.replaced AS SELECT id, CAST(ROW(id, ROW(id)) AS ROW(n bigint, address ROW(zip bigint))) who "
+                        + "FROM TABLE(sequence(1, 50)) AS numbers(id)");
+        cluster.client
+                .follow("replaced", "lake", "db.replaced", null)
+                .createIndex(IndexDefinition.of("id", "id"))
+                .awaitReady();
         trino.sql("ALTER TABLE stock.db.replaced ADD COLUMN who.address.postcode varchar");
         trino.sql("ALTER TABLE stock.db.replaced DROP COLUMN who.address.zip");
         assertThat(cluster.scan("replaced")).hasSize(50);
-        await().atMost(Duration.ofMinutes(1)).until(() -> readsLessForTheSameRows("SELECT id FROM $T WHERE id = 7", "replaced"));
-        assertThat(readsLessForTheSameRows("SELECT who FROM $T WHERE id = 7", "replaced")).isFalse();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> readsLessForTheSameRows("SELECT id FROM $T WHERE id = 7", "replaced"));
+        assertThat(readsLessForTheSameRows("SELECT who FROM $T WHERE id = 7", "replaced"))
+                .isFalse();
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.tidemark.client.http;
 
-import java.io.SequenceInputStream;
-import java.io.ByteArrayInputStream;
 import io.tidemark.format.text.MediaType;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;

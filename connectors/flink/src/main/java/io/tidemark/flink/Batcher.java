@@ -11,8 +11,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Answers single keys by asking for all that are waiting at once. Flink limits how many wait. */
 final class Batcher<K, V> implements AutoCloseable {
@@ -36,6 +38,9 @@ final class Batcher<K, V> implements AutoCloseable {
     private final ExecutorService threads =
             Executors.newFixedThreadPool(BATCHES_AT_ONCE, work -> new Thread(work, "tidemark-lookup"));
 
+    private final Thread task = Thread.currentThread();
+    private final AtomicReference<@Nullable Throwable> unheard = new AtomicReference<>();
+
     /** @param finder gives a value for each key */
     Batcher(Function<Set<K>, Map<K, V>> finder, Function<K, Integer> characters) {
         this.finder = finder;
@@ -45,8 +50,16 @@ final class Batcher<K, V> implements AutoCloseable {
         }
     }
 
+    /** Throws a failure that Flink could not be told of. */
+    void requireNoFailure() {
+        Throwable failure = unheard.get();
+        if (failure != null) {
+            throw new IllegalStateException("A lookup has failed: " + failure.getMessage(), failure);
+        }
+    }
+
     CompletableFuture<V> find(K key) {
-        CompletableFuture<V> answer = new SerialFuture<>(callbacks);
+        CompletableFuture<V> answer = new SerialFuture<>(callbacks, this::failTask);
         queue.add(new Waiting<>(key, answer));
         return answer;
     }
@@ -54,6 +67,13 @@ final class Batcher<K, V> implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+    }
+
+    /** A task that gets no further key would otherwise wait out its time limit for this one. */
+    private void failTask(Throwable failure) {
+        if (!threads.isShutdown() && unheard.compareAndSet(null, failure)) {
+            task.interrupt();
+        }
     }
 
     private void serve() {

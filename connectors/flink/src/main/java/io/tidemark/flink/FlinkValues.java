@@ -18,6 +18,7 @@ import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
+import org.apache.flink.table.runtime.typeutils.MapDataSerializer;
 import org.apache.flink.table.types.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,11 @@ final class FlinkValues {
             ((Map<?, ?>) value)
                     .forEach((key, entry) -> entries.put(
                             valueOf(map.key().type(), key), valueOf(map.value().type(), entry)));
-            return new GenericMapData(entries);
+            // Flink copies any other kind of map through a buffer that a task's threads share.
+            return new MapDataSerializer(
+                            typeOf(map.key().type()).getLogicalType(),
+                            typeOf(map.value().type()).getLogicalType())
+                    .toBinaryMap(new GenericMapData(entries));
         }
         if (type instanceof Type.Struct struct) {
             Map<?, ?> fields = (Map<?, ?>) value;

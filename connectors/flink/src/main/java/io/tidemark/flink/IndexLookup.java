@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexLookup {
     private final Join join;
     private final Index index;
+    private final List<String> terms;
     private final Read read;
     private final List<Column> columns;
     private final int[] keysInRow;
@@ -38,6 +39,7 @@ final class IndexLookup {
         List<String> names = join.row().getFieldNames();
         this.join = join;
         this.index = table.index(choice.index().name());
+        this.terms = choice.index().columns();
         this.read = join.options().read().columns(names);
         this.keysInRow = join.keys().stream().mapToInt(names::indexOf).toArray();
         this.probeInKey = choice.keys().stream().mapToInt(join.keys()::indexOf).toArray();
@@ -68,6 +70,7 @@ final class IndexLookup {
             probes.add(IntStream.of(probeInKey).mapToObj(key::get).toList());
         }
         try (Rows rows = index.lookup(Match.in(probes), read)) {
+            rows.indexTerms().ifPresent(this::requireProbedTerms);
             if (!rows.columns().equals(columns)) {
                 requireDeclaredTypes(rows.columns());
             }
@@ -89,6 +92,12 @@ final class IndexLookup {
             key.add(KeyTexts.ofOurs(columns.get(position).type(), row[position]));
         }
         return key;
+    }
+
+    private void requireProbedTerms(List<String> now) {
+        if (!now.stream().limit(probeInKey.length).toList().equals(terms.subList(0, probeInKey.length))) {
+            throw join.refusal("its index was on %s, and is now on %s. A restart chooses again.".formatted(terms, now));
+        }
     }
 
     private void requireDeclaredTypes(List<Column> served) {

@@ -34,9 +34,10 @@ public final class TidemarkLookupFunction extends AsyncLookupFunction {
 
     @Override
     public CompletableFuture<Collection<RowData>> asyncLookup(RowData values) {
+        Objects.requireNonNull(batcher).requireNoFailure();
         return Objects.requireNonNull(lookup)
                 .keyOf((GenericRowData) values)
-                .map(Objects.requireNonNull(batcher)::find)
+                .map(batcher::find)
                 .orElseGet(() -> CompletableFuture.completedFuture(List.of()));
     }
 
@@ -47,6 +48,10 @@ public final class TidemarkLookupFunction extends AsyncLookupFunction {
         }
         if (client != null) {
             client.close();
+        }
+        if (batcher != null) {
+            // So that the task's failure names the cause.
+            batcher.requireNoFailure();
         }
     }
 }

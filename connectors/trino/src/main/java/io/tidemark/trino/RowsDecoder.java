@@ -1,10 +1,5 @@
 package io.tidemark.trino;
 
-import java.util.stream.IntStream;
-import io.trino.spi.block.RowBlock;
-import io.trino.spi.block.ArrayBlock;
-import io.trino.spi.block.MapBlock;
-import io.trino.spi.block.ColumnarMap;
 import com.google.inject.Injector;
 import io.trino.filesystem.Location;
 import io.trino.filesystem.TrinoInputFile;
@@ -27,7 +22,11 @@ import io.trino.plugin.iceberg.encryption.EncryptionManagerFactory;
 import io.trino.plugin.iceberg.fileio.ForwardingFileIoFactory;
 import io.trino.spi.Page;
 import io.trino.spi.PageBuilder;
+import io.trino.spi.block.ArrayBlock;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.ColumnarMap;
+import io.trino.spi.block.MapBlock;
+import io.trino.spi.block.RowBlock;
 import io.trino.spi.connector.ConnectorPageSource;
 import io.trino.spi.connector.ConnectorSession;
 import io.trino.spi.connector.DynamicFilter;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -157,7 +157,9 @@ record RowsDecoder(Injector iceberg) {
         long bytes = 0;
         while (!pages.isFinished()) {
             Page page = pages.getNextSourcePage() instanceof SourcePage next ? next.getPage() : new Page(0);
-            if (IntStream.range(0, page.getChannelCount()).mapToObj(page::getBlock).anyMatch(RowsDecoder::hasStructOfNulls)) {
+            if (IntStream.range(0, page.getChannelCount())
+                    .mapToObj(page::getBlock)
+                    .anyMatch(RowsDecoder::hasStructOfNulls)) {
                 return Optional.empty();
             }
             for (int row = 0; row < page.getPositionCount(); row++) {
@@ -179,18 +181,23 @@ record RowsDecoder(Injector iceberg) {
 
     /** Trino reads such a struct as null if its file has none of the fields, and only the file can tell. */
     private static boolean hasStructOfNulls(Block values) {
-        return IntStream.range(0, values.getPositionCount()).filter(row -> !values.isNull(row)).anyMatch(row -> {
-            int at = values.getUnderlyingValuePosition(row);
-            return switch (values.getUnderlyingValueBlock()) {
-                case RowBlock structs -> {
-                    List<Block> fields = RowBlock.getRowFieldsFromBlock(structs.getRegion(at, 1));
-                    yield fields.stream().allMatch(field -> field.isNull(0)) || fields.stream().anyMatch(RowsDecoder::hasStructOfNulls);
-                }
-                case ArrayBlock lists -> hasStructOfNulls(lists.getArray(at));
-                case MapBlock maps -> hasStructOfNulls(ColumnarMap.toColumnarMap(maps.getRegion(at, 1)).getValuesBlock());
-                default -> false;
-            };
-        });
+        return IntStream.range(0, values.getPositionCount())
+                .filter(row -> !values.isNull(row))
+                .anyMatch(row -> {
+                    int at = values.getUnderlyingValuePosition(row);
+                    return switch (values.getUnderlyingValueBlock()) {
+                        case RowBlock structs -> {
+                            List<Block> fields = RowBlock.getRowFieldsFromBlock(structs.getRegion(at, 1));
+                            yield fields.stream().allMatch(field -> field.isNull(0))
+                                    || fields.stream().anyMatch(RowsDecoder::hasStructOfNulls);
+                        }
+                        case ArrayBlock lists -> hasStructOfNulls(lists.getArray(at));
+                        case MapBlock maps ->
+                            hasStructOfNulls(ColumnarMap.toColumnarMap(maps.getRegion(at, 1))
+                                    .getValuesBlock());
+                        default -> false;
+                    };
+                });
     }
 
     private static boolean passes(

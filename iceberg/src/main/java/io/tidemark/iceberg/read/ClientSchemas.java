@@ -25,7 +25,11 @@ record ClientSchemas(Schema today, List<Schema> theirs, Schema stored) {
     }
 
     boolean meansOnlyFloats(String name) {
-        return meaningsOf(name).map(field -> field.type().typeId()).distinct().toList().equals(List.of(TypeID.FLOAT));
+        return meaningsOf(name)
+                .map(field -> field.type().typeId())
+                .distinct()
+                .toList()
+                .equals(List.of(TypeID.FLOAT));
     }
 
     /** Unknown if the name may mean columns of several types that the snapshot has. */

@@ -1,8 +1,8 @@
 package io.tidemark.iceberg.read;
 
-import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
@@ -75,7 +75,8 @@ public enum Dialect {
         ObjectNode understood = sent.deepCopy();
         if (mayBeJava()) {
             understood.get("filter").findParents("term").stream()
-                    .filter(predicate -> schemas.meansOnlyFloats(predicate.get("term").asText()))
+                    .filter(predicate ->
+                            schemas.meansOnlyFloats(predicate.get("term").asText()))
                     .forEach(Dialect::spellFloatsExactly);
         }
         return understood.set("filter", new InfiniteLiterals(schemas).replacedIn(understood.get("filter")));
@@ -83,7 +84,8 @@ public enum Dialect {
 
     /** Java sends a float's shortest text and reads it as a double, which may lie beyond the floats or round to another. */
     private static void spellFloatsExactly(JsonNode predicate) {
-        List<JsonNode> exact = PlanRequest.literalsOf(predicate).map(Dialect::exactFloat).toList();
+        List<JsonNode> exact =
+                PlanRequest.literalsOf(predicate).map(Dialect::exactFloat).toList();
         if (predicate.has("values")) {
             ((ObjectNode) predicate).putArray("values").addAll(exact);
         } else if (predicate.has("value")) {

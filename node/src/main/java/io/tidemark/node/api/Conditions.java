@@ -5,7 +5,9 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.JsonValues;
 import io.tidemark.node.http.Fields;
@@ -88,11 +90,26 @@ final class Conditions {
     }
 
     private static @Nullable Object probe(Column column, JsonNode value) {
+        if (value.size() == 1 && value.path("base64").isTextual()) {
+            return ofBytes(column, (byte[])
+                    Values.parseProbe(Type.Primitive.BINARY, value.get("base64").textValue()));
+        }
         if (column.type() == Type.Primitive.STRING && !value.isTextual() && !value.isNull()) {
             throw ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + " for column '" + column.name()
                     + "': it holds text, so put the value in quotes");
         }
         return JsonValues.parseProbe(column.type(), value);
+    }
+
+    private static Object ofBytes(Column column, byte[] bytes) {
+        if (column.type() == Type.Primitive.BINARY) {
+            return bytes;
+        }
+        if (column.type() == Type.Primitive.STRING && RawText.orString(bytes, 0, bytes.length) instanceof String text) {
+            return text;
+        }
+        throw ErrorCode.INVALID.error(
+                "Invalid value for column '" + column.name() + "': bytes stand only for binary, or for text in UTF-8");
     }
 
     private static TidemarkException wrongLength(JsonNode value, List<Column> columns) {

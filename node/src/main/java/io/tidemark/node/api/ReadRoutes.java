@@ -24,12 +24,15 @@ import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Scans, lookups, and the check of one against the other. */
 record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
@@ -108,8 +111,14 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         }
 
         ReadMemory.reserveSearch(exchange, request);
-        Function<List<Column>, Condition> condition =
-                columns -> Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
+        Function<List<Column>, Condition> condition = columns -> {
+            exchange.setHeader(
+                    "Tidemark-Terms",
+                    columns.stream()
+                            .map(term -> URLEncoder.encode(term.name(), StandardCharsets.UTF_8))
+                            .collect(Collectors.joining(",")));
+            return Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
+        };
         String index = Paths.index(exchange);
         if (request.flag("count")) {
             if (options.columns() != null || options.after() != null || options.addresses()) {

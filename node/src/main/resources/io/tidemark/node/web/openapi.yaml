@@ -976,6 +976,9 @@ components:
     Rows:
       description: Streamed. If the server fails half-way, it cuts the connection with no last chunk.
       headers:
+        Tidemark-Terms:
+          description: For a lookup, the terms of the index that answered, form-encoded and joined by commas
+          schema: {type: string}
         Tidemark-Snapshot:
           description: The snapshot that was read, if the table is a followed one
           schema: {$ref: "#/components/schemas/Long"}
@@ -1148,6 +1151,7 @@ components:
         p99_ms: {type: [number, "null"]}
     Lookup:
       description: Exactly one of equals, in, prefix, from/to and is_null. A value for several columns is an array.
+        An object whose only field is base64 stands for those bytes, or for the text that they spell.
       type: object
       additionalProperties: false
       properties:

@@ -139,6 +139,7 @@ public sealed interface Message {
     record Assignment(long id, Lane lane, byte[] task) {}
 
     default <R> R send(Transport transport, String url, Duration timeout, Class<R> replyType) {
-        return Result.decode(transport.call(url, Smile.write(this), timeout), Result.class).get(replyType);
+        return Result.decode(transport.call(url, Smile.write(this), timeout), Result.class)
+                .get(replyType);
     }
 }

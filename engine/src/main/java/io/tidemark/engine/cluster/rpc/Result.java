@@ -1,7 +1,7 @@
 package io.tidemark.engine.cluster.rpc;
 
-import io.tidemark.core.TidemarkException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.timeline.log.Smile;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
