@@ -22,4 +22,6 @@
 Nothing is spent unless a snapshot has failed. The old shortcuts remain after four failed tries, since a source that expires faster than a comparison runs would otherwise never be reached.
 After a hole, Delta offers its last thousand versions at most, from a checkpoint on, and only those with the latest schema and protocol. The walk also stops at a commit that changes over 20,000 files.
 
+That fix was partial. [A follower guessed what its source still had](a-follower-guessed-what-its-source-still-had.md) replaced its walk and its limits.
+
 **Tests.** `OutrunFollowerTest`, and `DeltaFollowingTest.aFollowerThatAVacuumHasOutrunResumesAtTheFirstWholeVersion`.

@@ -6,6 +6,7 @@ import io.delta.kernel.internal.snapshot.LogSegment;
 import io.delta.kernel.internal.util.FileNames;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Locations;
@@ -82,16 +83,25 @@ final class DeltaLog {
     List<Commit> readable(List<Commit> commits, Latest latest) {
         long first = commits.getFirst().version();
         Commit last = commits.getLast();
-        return besideCleanup(() -> {
-            long oldest = Math.max(first, firstCheckpointFrom(first - 1));
+        for (long from = first - 1; ; ) {
+            long checkpoint = firstCheckpointFrom(from);
+            long oldest = Math.max(first, checkpoint);
             if (oldest >= last.version()) {
                 return List.of(last.defining(latest.protocol, latest.metadata));
             }
-            Latest then = load(Optional.of(oldest));
-            List<Commit> kept = new ArrayList<>(commits.subList((int) (oldest - first), commits.size()));
-            kept.set(0, kept.getFirst().defining(then.protocol, then.metadata));
-            return kept;
-        });
+            try {
+                Latest then = besideCleanup(() -> load(Optional.of(oldest)));
+                List<Commit> kept = new ArrayList<>(commits.subList((int) (oldest - first), commits.size()));
+                kept.set(0, kept.getFirst().defining(then.protocol, then.metadata));
+                return kept;
+            } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.UNAVAILABLE || StoreFault.behind(e).isPresent()) {
+                    throw e;
+                }
+                // That checkpoint is damaged, or has just been cleaned away.
+                from = checkpoint + 1;
+            }
+        }
     }
 
     /** A writer that died may have left some parts of a checkpoint. */

@@ -48,6 +48,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,8 +59,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -310,6 +313,44 @@ class DeltaFollowingTest {
         assertThatThrownBy(() -> column("id"))
                 .hasMessageContaining("twice")
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+    }
+
+    @Test
+    void aVacuumedFileExpiresOnlyTheVersionsThatHadItAndHoldsUpNoBuild() {
+        follow();
+        for (String bad : List.of("b", "c")) {
+            write(bad, 666);
+            commit(action("add", bad));
+            commit(action("remove", bad));
+        }
+        followedVersions();
+        store.delete(List.of(PLACE + "b", PLACE + "c"));
+        server.execute("t", new CreateIndex(new IndexPlanned("request", "id", List.of("id"), Layout.HASH, 0)));
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> server.table("t").index("id").ready());
+        whileStopped(() -> {});
+
+        LongFunction<Answer> scan = at -> server.reader("t")
+                .scan(ReadOptions.LATEST.withAt(server.source("t").instantOf(at)));
+        LongStream.of(1, 3)
+                .forEach(at -> assertThatThrownBy(() -> scan.apply(at))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED));
+        LongStream.of(0, 2, 4)
+                .forEach(at -> assertThat(scan.apply(at)).toIterable().hasSize(3));
+    }
+
+    @Test
+    void afterAHoleADamagedCheckpointCostsOnlyItsOwnVersions() {
+        follow();
+        whileStopped(() -> {
+            IntStream.range(0, 3).forEach(_ -> commit(madeAt(1)));
+            cleanLog();
+            store.put(PLACE + "_delta_log/%020d.checkpoint.parquet".formatted(version), new byte[20]);
+            commit(madeAt(1));
+            checkpoint(List.of("a"), false);
+            commit(madeAt(1));
+        });
+        assertThat(followedVersions()).containsExactly(0L, 4L, 5L);
     }
 
     @Test

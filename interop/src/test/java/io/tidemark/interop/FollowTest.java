@@ -801,6 +801,21 @@ class FollowTest {
     }
 
     @Test
+    void aTimeKeepsItsSnapshotThoughATransactionWasStampedBeforeIt() {
+        create(2);
+        append(0, 1, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        long first = current();
+        var transaction = source.newTransaction();
+        transaction.newAppend().appendFile(files.data(rows(1, 2, "north"))).commit();
+        Instant open = moment();
+        assertThat(snapshotAt(open)).isEqualTo(first);
+        transaction.commitTransaction();
+        assertThat(cluster.scan(name)).hasSize(2);
+        assertThat(snapshotAt(open)).isEqualTo(first);
+    }
+
+    @Test
     void aTimeGivesTheSnapshotThatWasCurrentThen() {
         create(2);
         append(0, 1, "north");

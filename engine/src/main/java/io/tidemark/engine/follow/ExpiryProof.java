@@ -17,7 +17,7 @@ abstract sealed class ExpiryProof
         expiry = new Cleaned(oldestKept, 0, state.files().idsRemovedThrough(oldestKept), List.of());
     }
 
-    final void expire(Term term) {
+    void expire(Term term) {
         term.record(expiry);
     }
 }

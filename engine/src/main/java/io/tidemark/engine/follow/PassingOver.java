@@ -35,6 +35,9 @@ final class PassingOver {
     private final Set<String> standingReasons = new HashSet<>();
     private final Set<String> missing = new TreeSet<>();
 
+    /** An earlier snapshot of this pass has had its wait. One for each would stop reads for hours. */
+    private boolean hasWaited;
+
     PassingOver(ObjectStore store, Scheduler scheduler) {
         this.store = store;
         this.scheduler = scheduler;
@@ -44,6 +47,7 @@ final class PassingOver {
     void end() {
         standingReasons.clear();
         missing.clear();
+        hasWaited = false;
     }
 
     /** Returns why the snapshot is to be left out, or nothing if it was followed. Throws a failure that may pass. */
@@ -62,6 +66,12 @@ final class PassingOver {
                     throw e;
                 }
                 if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId)))) {
+                    StoreFault.unreadIn(e)
+                            .or(() -> e instanceof DamagedObjectException damage
+                                    ? Optional.of(damage.location())
+                                    : Optional.empty())
+                            .filter(location -> presenceOf(location) == Presence.DENIED)
+                            .ifPresent(this::noteMissing);
                     standingReasons.add(reasonOf(e));
                     leftOut.put(snapshotId, e);
                     return Optional.of(e);
@@ -96,7 +106,7 @@ final class PassingOver {
 
         if (!locations.isEmpty()
                 && scheduler.map(locations, LOOKS_AT_ONCE, this::presenceOf).contains(Presence.THERE)) {
-            throw ErrorCode.REFUSED.error("Files of the source that were missing are there again");
+            throw ErrorCode.REFUSED.error("Files of the source that were missing or denied are there again");
         }
     }
 
@@ -130,8 +140,9 @@ final class PassingOver {
     }
 
     private boolean hasLasted(long snapshotId) {
-        return failingSinceNanos.get(snapshotId) instanceof Long since
+        hasWaited |= failingSinceNanos.get(snapshotId) instanceof Long since
                 && scheduler.since(since).compareTo(PATIENCE) >= 0;
+        return hasWaited;
     }
 
     private static String reasonOf(TidemarkException failure) {

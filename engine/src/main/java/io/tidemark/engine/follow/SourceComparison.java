@@ -55,6 +55,9 @@ public final class SourceComparison {
         if (held == null || held.getValue().id() == SourceSnapshot.NO_ID) {
             return Optional.of(new Findings());
         }
+        if (Following.hasLost(state, instant)) {
+            return Optional.empty();
+        }
         long id = held.getValue().id();
         try {
             return head.find(id).map(snapshot -> compare(head, snapshot, instant, depth));

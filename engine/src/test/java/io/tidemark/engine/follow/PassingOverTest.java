@@ -58,6 +58,21 @@ class PassingOverTest {
                 .isPresent();
     }
 
+    @Test
+    void oneMinuteServesForAllThatAreDeniedUnlessAccessComesBack() {
+        denials = Integer.MAX_VALUE;
+        lake.put(FILE, new byte[1]);
+        assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
+        clock.sleep(Duration.ofMinutes(1));
+        assertThat(passing.tryFirst(1, this::ask)).isPresent();
+        assertThat(passing.tryFirst(2, () -> {
+                    throw new DamagedObjectException(FILE, "access to it is denied, in other words");
+                }))
+                .isPresent();
+        denials = 0;
+        assertThatThrownBy(passing::confirm).hasFieldOrPropertyWithValue("code", ErrorCode.REFUSED);
+    }
+
     static Stream<TidemarkException> faultsOfOthers() {
         return Stream.of(
                 ErrorCode.INVALID.error("S3 denies a look", StoreFault.ofRead(StoreFault.Kind.DENIED, FILE, "denied")),

@@ -83,7 +83,7 @@ record HiveMetastore(Map<String, String> properties, StoreFileIO io) {
                 failure);
     }
 
-    private Map<String, String> ask(TProtocol wire, TableIdentifier table) throws TException {
+    Map<String, String> ask(TProtocol wire, TableIdentifier table) throws TException {
         wire.writeMessageBegin(new TMessage("get_table_req", TMessageType.CALL, 1));
         wire.writeFieldBegin(new TField("req", TType.STRUCT, (short) 1));
         wire.writeFieldBegin(new TField("dbName", TType.STRING, (short) 1));

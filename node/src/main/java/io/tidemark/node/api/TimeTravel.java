@@ -6,6 +6,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.SequencerClock;
 import io.tidemark.engine.lookup.TableSource;
+import io.tidemark.timeline.change.SnapshotsFollowed;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.LostTime;
 import io.tidemark.timeline.state.PassedTime;
@@ -34,6 +35,14 @@ final class TimeTravel {
         OptionalLong found;
         if (table.following() != null) {
             awaitPast(moment, millis);
+            if (table.header().level() >= SnapshotsFollowed.LEVEL_OF_LASTING_TIMES
+                    && !PassedTime.includes(table, millis)) {
+                // What the source has committed by now keeps its own time.
+                server.source(table).catchUp();
+                if (!PassedTime.includes(server.reader(table).source().fresh(), millis)) {
+                    table = awaitSequencerPast(table, moment, millis);
+                }
+            }
             found = server.source(table).instantAt(millis);
         } else {
             if (!PassedTime.includes(table, millis)) {

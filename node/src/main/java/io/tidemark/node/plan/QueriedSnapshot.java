@@ -71,7 +71,7 @@ record QueriedSnapshot(
         long end = table.instant();
         for (Snapshot snapshot : table.snapshots().descendingMap().values()) {
             if ((table.following() == null ? SnapshotIds.served(table, snapshot) : snapshot).id() == id) {
-                return Optional.of(end).filter(at -> at >= table.horizon());
+                return Optional.of(end).filter(at -> at >= table.horizon() && !Following.hasLost(table, at));
             }
             end = snapshot.instant() - 1;
         }

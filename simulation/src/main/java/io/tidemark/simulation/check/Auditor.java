@@ -151,7 +151,9 @@ final class Auditor implements TableSource {
 
     private void audit(long at) {
         // Only a story harms a data file or a pair of twins, and nothing can then read the instants that have it.
-        if (state.filesAt(at).anyMatch(file -> sabotaged.test(file.source().location()))
+        if (Following.hasLost(state, at)
+                || state.filesAt(at)
+                        .anyMatch(file -> sabotaged.test(file.source().location()))
                 || NamedObjects.twinned(state)
                         .anyMatch(first -> sabotaged.test(first) && sabotaged.test(Twins.of(first)))) {
             return;
@@ -166,6 +168,9 @@ final class Auditor implements TableSource {
     }
 
     private void lookUp(Index index, long at) {
+        if (Following.hasLost(state, at)) {
+            return;
+        }
         ifUsable(index, () -> {
             Question question = Question.random(dice, model, state.schema(), index);
             question.check(model, Reply.drain(question.ask(reader, ReadOptions.LATEST.withAt(at)), () -> {}));
@@ -173,6 +178,9 @@ final class Auditor implements TableSource {
     }
 
     private void verify(Index index, long at) {
+        if (Following.hasLost(state, at)) {
+            return;
+        }
         lookUp(index, at);
         unverified.remove(index.id());
         try {

@@ -179,6 +179,11 @@ final class FollowMutations {
                             "place > 0 && survivors.missingFileOf(place)",
                             "place > 0 && Optional.of(\"s3://lake/none\")")),
             new Mutation(
+                    "follow-lost-snapshots",
+                    "A snapshot that has expired by itself is not read",
+                    "Read it without its expired files",
+                    new Edit("TableState", "Following.hasLost(this, at)", "false")),
+            new Mutation(
                     "latest-starts-again",
                     "A read that names no instant is never expired",
                     "Pass that error on",

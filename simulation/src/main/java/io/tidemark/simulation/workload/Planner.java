@@ -26,6 +26,7 @@ import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
@@ -66,7 +67,8 @@ final class Planner {
             client.oracle().model().check("a plan for " + question, at, question::matches, rows);
         } catch (TidemarkException e) {
             boolean expired = (e.code() == ErrorCode.EXPIRED || e instanceof MissingObjectException)
-                    && at < client.oracle().state().horizon();
+                    && (at < client.oracle().state().horizon()
+                            || Following.hasLost(client.oracle().state(), at));
             boolean dropped = !client.oracle().state().indexes().containsKey(index.id())
                     && Set.of(ErrorCode.NOT_FOUND, ErrorCode.NOT_READY, ErrorCode.INVALID)
                             .contains(e.code());

@@ -12,6 +12,7 @@ import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.World;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -108,7 +109,7 @@ final class Reader {
         return switch (error.code()) {
             case EXPIRED -> {
                 world.reach(RarePath.READ_EXPIRED);
-                yield at < oracle.state().horizon();
+                yield at < oracle.state().horizon() || Following.hasLost(oracle.state(), at);
             }
             case NOT_READY, NOT_FOUND, INVALID -> {
                 world.reach(RarePath.LOOKUP_OF_AN_UNREADY_INDEX);

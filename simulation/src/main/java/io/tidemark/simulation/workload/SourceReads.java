@@ -1,6 +1,7 @@
 package io.tidemark.simulation.workload;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.FollowCommand;
@@ -17,6 +18,7 @@ import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.SimulatedProcess;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.timeline.change.SnapshotsLost;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -78,7 +80,12 @@ final class SourceReads {
         if (!followed.contains(snapshotId)) {
             return mayBeLeftOut(snapshotId);
         }
-        return !followed.subList(followed.indexOf(snapshotId), followed.size()).stream()
+        // Below this level, a snapshot can expire only with all those before it.
+        int level = FeatureLevel.declaredOn(SnapshotsLost.class);
+        int first = followed.indexOf(snapshotId);
+        boolean withLater =
+                cluster.oracle().anyStateSince(1, state -> state.header().level() < level && state.following() != null);
+        return !followed.subList(first, withLater ? followed.size() : first + 1).stream()
                         .allMatch(source::serves)
                 || source.history().indexOf(snapshotId)
                         <= source.placeInHistory(cluster.oracle().shortestRetention());

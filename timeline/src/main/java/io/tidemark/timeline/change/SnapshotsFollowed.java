@@ -12,6 +12,7 @@ import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.FileSet;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
+import io.tidemark.timeline.state.PassedTime;
 import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -35,6 +36,8 @@ public record SnapshotsFollowed(
         List<Step> steps,
         @Nullable Vectors vectors,
         @Since(4) @Nullable List<Integer> unappliedKey) implements Change {
+    public static final int LEVEL_OF_LASTING_TIMES = 5;
+
     public SnapshotsFollowed(List<Step> steps, @Nullable Vectors vectors) {
         this(steps, vectors, null);
     }
@@ -151,6 +154,11 @@ public record SnapshotsFollowed(
                 ? step.sinceMillis
                 : Math.max(
                         step.sinceMillis, draft.snapshots.lastEntry().getValue().timeMillis());
+        if (draft.header.level() >= LEVEL_OF_LASTING_TIMES) {
+            // A writer may stamp a snapshot long before it commits, and a read by time may have been answered
+            // meanwhile.
+            time = Math.max(time, PassedTime.recorded(draft.before) + 1);
+        }
         draft.snapshots = draft.snapshots.plus(
                 draft.instant,
                 new Snapshot(draft.instant, snapshot.id(), snapshot.parentId(), time, draft.instant, Map.of()));

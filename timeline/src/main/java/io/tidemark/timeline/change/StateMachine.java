@@ -18,7 +18,7 @@ public final class StateMachine {
                 || change instanceof Compacted
                 || change instanceof FilesWithdrawn
                 || change instanceof ColumnAdded
-                || change instanceof TableAltered) {
+                || (change instanceof TableAltered altered && !altered.onlyNotesATime())) {
             Following.refuseWrite(state);
         }
         Verdict verdict = change.decide(state);

@@ -25,6 +25,13 @@ public record TableAltered(@Nullable ColumnAdded columns, Map<String, String> se
         return new TableAltered(null, new TreeMap<>(DistinctKeys.foundAt(instant, state)), List.of());
     }
 
+    boolean onlyNotesATime() {
+        return columns == null
+                && removed.isEmpty()
+                && set.size() == 1
+                && HeaderNote.PASSED_MILLIS.in(set).isPresent();
+    }
+
     @Override
     public Verdict decide(TableState state) {
         if (HeaderNote.PASSED_MILLIS.in(set).orElse(null) instanceof Long millis) {

@@ -5,6 +5,7 @@ import io.tidemark.core.Since;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.pcollections.TreePMap;
  * @param comparedAt the instant of the last comparison with the source, or 0 while the earlier snapshots are in doubt
  * @param reusedNames the columns whose name, or that of a field in them, meant another one in some snapshots
  * @param unappliedKey while the table has its first files and not yet their deletes, the ids of the equality deletes' columns
+ * @param lost in order, the instants of the snapshots that have expired while an earlier one is still whole
  */
 public record Following(
         SourceName source,
@@ -33,7 +35,8 @@ public record Following(
         @Since(4) long comparedAt,
         @Since(4) @Nullable Map<String, Reuse> reusedNames,
         @Since(4) @Nullable Notes notes,
-        @Since(4) @Nullable List<Integer> unappliedKey) {
+        @Since(4) @Nullable List<Integer> unappliedKey,
+        @Since(5) @Nullable List<Long> lost) {
     /** In a {@link Reuse}, until the table has caught up and the instant is known. */
     public static final long PENDING = Long.MAX_VALUE;
 
@@ -70,7 +73,7 @@ public record Following(
     }
 
     public Following(SourceName source, String uuid) {
-        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null, null);
+        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null, null, null);
     }
 
     public void checkSameSource(String foundUuid) {
@@ -90,12 +93,45 @@ public record Following(
 
     public Following withNotes(Notes changed) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, changed, unappliedKey);
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                changed,
+                unappliedKey,
+                lost);
     }
 
     public Following withUnappliedKey(@Nullable List<Integer> key) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, notes, key);
+                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, notes, key, lost);
+    }
+
+    public Following withLost(List<Long> instants) {
+        return new Following(
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                instants);
+    }
+
+    /** Whether an instant has expired with its snapshot, though the horizon has not passed it. */
+    public static boolean hasLost(TableState state, long instant) {
+        return state.following() instanceof Following following
+                && following.lost != null
+                && state.snapshots().floorKey(instant) instanceof Long snapshot
+                && Collections.binarySearch(following.lost, snapshot) >= 0;
     }
 
     /** Such a table can be indexed, but not read. */
@@ -105,12 +141,22 @@ public record Following(
 
     public Following withProblem(@Nullable String changed) {
         return new Following(
-                source, uuid, position, provenances, changed, spelled, comparedAt, reusedNames, notes, unappliedKey);
+                source,
+                uuid,
+                position,
+                provenances,
+                changed,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost);
     }
 
     public Following at(SourceSnapshot reached, TreePMap<Long, Provenance> live) {
         return new Following(
-                source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes, unappliedKey);
+                source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes, unappliedKey, lost);
     }
 
     public Following withSpellings(Map<Long, Long> spellings, TableState state) {
@@ -120,7 +166,8 @@ public record Following(
                     file.getKey(),
                     Objects.requireNonNull(state.provenanceOf(file.getKey())).withSpelling(file.getValue()));
         }
-        return new Following(source, uuid, position, all, problem, true, comparedAt, reusedNames, notes, unappliedKey);
+        return new Following(
+                source, uuid, position, all, problem, true, comparedAt, reusedNames, notes, unappliedKey, lost);
     }
 
     /** Lets go of the provenances in a range of ids that a page now has. */
@@ -139,17 +186,18 @@ public record Following(
                 comparedAt,
                 reusedNames,
                 notes,
-                unappliedKey);
+                unappliedKey,
+                lost);
     }
 
     public Following withComparedAt(long instant) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes, unappliedKey);
+                source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes, unappliedKey, lost);
     }
 
     public Following withReusedNames(Map<String, Reuse> names) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, comparedAt, names, notes, unappliedKey);
+                source, uuid, position, provenances, problem, spelled, comparedAt, names, notes, unappliedKey, lost);
     }
 
     public @Nullable Reuse reuseOf(Column column) {

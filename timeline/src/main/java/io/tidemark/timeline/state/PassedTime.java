@@ -8,9 +8,12 @@ public final class PassedTime {
 
     private PassedTime() {}
 
-    /** Whether no further event can get this time or an earlier one. */
+    /** Whether no further event, or snapshot of a followed table, can get this time or an earlier one. */
     public static boolean includes(TableState state, long millis) {
-        return millis <= recorded(state) || millis < lastEventMillis(state);
+        long last = state.following() == null || state.snapshots().isEmpty()
+                ? lastEventMillis(state)
+                : state.snapshots().lastEntry().getValue().timeMillis();
+        return millis <= recorded(state) || millis < last;
     }
 
     /**
@@ -22,7 +25,7 @@ public final class PassedTime {
         return clockMillis <= passed && lastEventMillis(state) <= passed ? passed + 1 : clockMillis;
     }
 
-    static long recorded(TableState state) {
+    public static long recorded(TableState state) {
         return HeaderNote.PASSED_MILLIS.in(state.header()).orElse(Long.MIN_VALUE);
     }
 

@@ -267,6 +267,10 @@ public record TableState(
             throw ErrorCode.EXPIRED.error(
                     "Instant " + at + " has expired: the oldest of table '" + name() + "' is " + horizon);
         }
+        if (Following.hasLost(this, at)) {
+            throw ErrorCode.EXPIRED.error("Instant " + at + " has expired: the source of table '" + name()
+                    + "' no longer has all of that snapshot");
+        }
         if (Following.lacksDeletes(this)) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + name() + "' is still taking in its source's deletes");
         }
