@@ -1,6 +1,7 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
@@ -11,6 +12,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collections;
 import java.util.List;
@@ -25,15 +27,28 @@ import org.jspecify.annotations.Nullable;
  * @param tableId the table that they were inspected for
  * @param deleted rows that an imported table had deleted already
  * @param partsAfter how many of the commit's last parts go after the files. None of them is empty.
+ * @param keysUnwrittenSince if set, the commit is refused when one after this instant may have written one of its keys
  */
 public record CatalogFiles(
         String tableId,
         List<ParquetSource> sources,
         @Nullable Deleted deleted,
         SnapshotTerms terms,
-        int partsAfter) {
+        int partsAfter,
+        @Since(CatalogFiles.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince) {
+    static final int LEVEL_OF_KEY_CHECKS = 5;
+
+    /** Whether the sequencer can judge {@code keysUnwrittenSince} now. */
+    public static boolean canCheckKeysIn(TableState table) {
+        return table.header().level() >= LEVEL_OF_KEY_CHECKS && !isDeleting(table);
+    }
+
+    static boolean isDeleting(TableState table) {
+        return table.pins().values().stream().anyMatch(pin -> pin.deletion() != null);
+    }
+
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
-        this(tableId, sources, deleted, terms, 0);
+        this(tableId, sources, deleted, terms, 0, null);
     }
 
     /** @param vectors by place in {@code sources}, all in objects of the upload */

@@ -142,7 +142,9 @@ final class CommitLoader {
                         : catalog.deleted().vectors(),
                 catalog == null ? SnapshotTerms.NONE : catalog.terms(),
                 !imports);
-        return new Loaded(change, new WipeGuard(leader, parts, table.schema()));
+        return new Loaded(
+                change,
+                new WipeGuard(leader, parts, table.schema(), catalog == null ? null : catalog.keysUnwrittenSince()));
     }
 
     /**

@@ -1,10 +1,12 @@
 package io.tidemark.engine.commit;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.HeapGate;
 import io.tidemark.engine.command.CommitQueue;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.lookup.TableReader;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Column;
@@ -25,9 +27,29 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param parts in the commit's order
  * @param loadedUnder the columns that their omissions were worked out from
+ * @param keysUnwrittenSince if set, the queued commits must also pass {@link UnwrittenKeys}
  */
-record WipeGuard(Leadership leader, List<OfferedPart> parts, Schema loadedUnder) {
+record WipeGuard(
+        Leadership leader,
+        List<OfferedPart> parts,
+        Schema loadedUnder,
+        @Nullable Long keysUnwrittenSince) {
     Outcome record(Committed change) {
+        Long since = keysUnwrittenSince;
+        if (since == null) {
+            return record(change, null);
+        }
+        long keys = parts.stream()
+                .mapToLong(offer -> offer.part().keys() instanceof KeysRef set ? set.count() : 0)
+                .sum();
+        return HeapGate.during(
+                leader.term().scheduler(),
+                2 * keys * Long.BYTES,
+                "the keys of an append",
+                () -> record(change, new UnwrittenKeys(leader, parts, since)));
+    }
+
+    private Outcome record(Committed change, @Nullable UnwrittenKeys unwritten) {
         Term term = leader.term();
         if (!loadedUnder.keyed()) {
             return term.record(change);
@@ -39,21 +61,30 @@ record WipeGuard(Leadership leader, List<OfferedPart> parts, Schema loadedUnder)
             parts.forEach(part -> part.omissions()
                     .addToAllRows(columns.subList(loadedUnder.columns().size(), columns.size())));
             queued = change.firstImport() || OpenFields.sparseRows(table, parts) == 0
-                    ? queue(change, table, null)
+                    ? (unwritten == null ? queue(change, table, null) : searchAndQueue(change, table, null, unwritten))
                     : ReplacedValues.withOpenFields(
-                            term.node(), table, parts, open -> searchAndQueue(change, table, open));
+                            term.node(), table, parts, open -> searchAndQueue(change, table, open, unwritten));
         } while (queued.isEmpty());
         return term.scheduler().await(queued.get());
     }
 
     /** Empty if the table has gained a column. */
-    private Optional<CompletableFuture<Outcome>> searchAndQueue(Committed change, TableHeader table, OpenFields open) {
+    private Optional<CompletableFuture<Outcome>> searchAndQueue(
+            Committed change, TableHeader table, @Nullable OpenFields open, @Nullable UnwrittenKeys unwritten) {
         try (CommitQueue.Watch watch = leader.commitQueue().watch()) {
-            TableReader reader = leader.reader().get();
-            new ReplacedValues(reader.source().fresh(), reader).search(open);
+            if (open != null) {
+                TableReader reader = leader.reader().get();
+                new ReplacedValues(reader.source().fresh(), reader).search(open);
+            }
             Optional<CompletableFuture<Outcome>> queued;
             do {
-                watch.takeNew().forEach(rival -> check(rival, open));
+                List<OfferedPart> rivals = watch.takeNew();
+                if (open != null) {
+                    rivals.forEach(rival -> check(rival, open));
+                }
+                if (unwritten != null) {
+                    unwritten.require(rivals);
+                }
                 queued = queue(change, table, watch);
             } while (queued.isEmpty() && leader.term().state().schema().equals(table.schema()));
             return queued;

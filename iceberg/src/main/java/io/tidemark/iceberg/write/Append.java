@@ -28,7 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,7 +49,7 @@ final class Append {
     private static final List<String> WITH_DELETES = Arrays.asList(DataOperations.OVERWRITE, DataOperations.DELETE);
 
     /** The data files as they will be committed, and the commit of them on any terms. */
-    record Prepared(List<ParquetSource> files, Function<SnapshotTerms, Commit> commit) {}
+    record Prepared(List<ParquetSource> files, BiFunction<SnapshotTerms, @Nullable Long, Commit> commit) {}
 
     private final List<org.apache.iceberg.Snapshot> snapshots;
     private final AppendSummary summary;
@@ -259,12 +259,12 @@ final class Append {
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
         return new Prepared(
                 kept,
-                terms -> new Commit(
+                (terms, keysUnwrittenSince) -> new Commit(
                         requestId(),
                         parts,
                         usedUp,
                         true,
-                        new CatalogFiles(table.id(), kept, null, terms, after.size())));
+                        new CatalogFiles(table.id(), kept, null, terms, after.size(), keysUnwrittenSince)));
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

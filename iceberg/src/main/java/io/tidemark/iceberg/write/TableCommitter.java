@@ -11,6 +11,8 @@ import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.FreeName;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.AlterTable;
+import io.tidemark.engine.commit.CatalogFiles;
+import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
@@ -151,7 +153,7 @@ public final class TableCommitter {
                     Append.Prepared prepared =
                             append.prepare(context, header.atLevel(server.levelOfNewTables()), empty, files, sender);
                     server.createTable(
-                            vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable())));
+                            vacancy, header, List.of(prepared.commit().apply(append.termsInNewTable(), null)));
                     discard(files);
                 });
         return header;
@@ -195,7 +197,7 @@ public final class TableCommitter {
             if (append.rivals(state, files, sender).orElse(null) instanceof WritesSince rivals) {
                 commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());
             } else {
-                server.execute(state, prepared.commit().apply(terms), sender.caller());
+                server.execute(state, prepared.commit().apply(terms, null), sender.caller());
             }
             discard(files);
         } catch (TidemarkException e) {
@@ -217,7 +219,7 @@ public final class TableCommitter {
         }
     }
 
-    /** Each try compares the keys with those of the commits since the last, and holds only if no further one comes. */
+    /** Each try compares the keys with those of the commits since the last, and the sequencer does with the rest. Where it cannot, no further commit may come. */
     private void commitUnlessKeysWritten(
             TableState atArrival, WritesSince rivals, Append.Prepared append, SnapshotTerms terms, Caller caller) {
         long compared = rivals.readAt();
@@ -228,12 +230,15 @@ public final class TableCommitter {
             new WritesSince(now, compared, rivals.readWasSeen()).requireNoKeyOf(append.files(), context);
             compared = now.instant();
             long unchangedSince = Objects.requireNonNullElse(terms.unchangedSince(), compared);
+            Commit commit = CatalogFiles.canCheckKeysIn(now)
+                            && WritesSince.rowsOf(append.files()) <= WritesSince.MOST_HELD_KEYS
+                    ? append.commit().apply(terms, compared)
+                    : append.commit()
+                            .apply(
+                                    new SnapshotTerms(terms.id(), terms.summary(), unchangedSince, terms.writer()),
+                                    null);
             try {
-                server.execute(
-                        atArrival,
-                        append.commit()
-                                .apply(new SnapshotTerms(terms.id(), terms.summary(), unchangedSince, terms.writer())),
-                        caller);
+                server.execute(atArrival, commit, caller);
                 return;
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.REFUSED || terms.unchangedSince() != null || tries == MOST_TRIES) {

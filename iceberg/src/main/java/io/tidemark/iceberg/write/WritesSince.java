@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     private static final int PARALLEL_READS = 16;
-    private static final long MOST_HELD_KEYS = 8 << 20;
+    static final long MOST_HELD_KEYS = 8 << 20;
     private static final int MOST_FILES_WITH_NO_READ = 256;
 
     /** Gives the hashes of some keys in batches, from any threads. */
@@ -74,11 +74,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
         }
         Hashes deleted = new DeletesSince(Readers.of(context), table, readAt)::readHashes;
         AtomicLong deletes = new AtomicLong();
-        deleted.read(batch -> {
-            if (deletes.addAndGet(batch.length) > MOST_HELD_KEYS) {
-                throw conflict("may have deleted one of its keys");
-            }
-        });
+        deleted.read(batch -> deletes.addAndGet(batch.length));
         if (shareAKey(ownKeys, rowsOf(own), deleted, deletes.get(), context)) {
             throw conflict("has deleted one of its keys");
         }
@@ -125,7 +121,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
                 .map(DataFile::source);
     }
 
-    private static long rowsOf(List<ParquetSource> files) {
+    static long rowsOf(List<ParquetSource> files) {
         return files.stream().mapToLong(ParquetSource::rows).sum();
     }
 

@@ -21,6 +21,7 @@ import io.tidemark.engine.command.DropIndex;
 import io.tidemark.engine.command.DropTable;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.commit.CatalogFiles;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.liveness.DeletesSince;
 import io.tidemark.engine.liveness.Readers;
@@ -47,6 +48,7 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
@@ -68,6 +70,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -237,6 +240,25 @@ class UpkeepTest {
         server.execute("t", new Compact(false));
         assertThat(deletedSince(server, read)).containsOnly(hash);
         assertThat(deletedSince(server, deleted)).isEmpty();
+    }
+
+    @Test
+    void aCommitThatWantsItsKeysUnwrittenPassesCommitsOfOtherKeys() {
+        Server server = startWithCommits(1, Retention.DEFAULT);
+        long read = server.table("t").instant();
+        delete(server, -1);
+        CatalogFiles terms = new CatalogFiles(server.table("t").id(), List.of(), null, SnapshotTerms.NONE, 0, read);
+        LongConsumer insert = id -> {
+            String part = new PartWriter(store, scheduler)
+                    .write(
+                            server.table("t").spec(),
+                            PartKind.ROWS,
+                            List.<Object[]>of(new Object[] {id, 0L}).iterator());
+            server.execute("t", new Commit(scheduler.uniqueName(), List.of(part), List.of(), true, terms));
+        };
+        assertThatThrownBy(() -> insert.accept(-1)).hasMessageContaining("came first");
+        insert.accept(-2);
+        assertThatThrownBy(() -> insert.accept(-2)).hasMessageContaining("came first");
     }
 
     @Test
