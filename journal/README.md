@@ -52,6 +52,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A build took the only slot](bugs/a-build-took-the-only-slot.md)
 - [A cached shard got a healthy worker set aside](bugs/a-cached-shard-got-a-healthy-worker-set-aside.md)
 - [A limit did not slow a running build](bugs/a-limit-did-not-slow-a-running-build.md)
+- [A lost store set a build's progress back](bugs/a-lost-store-set-a-builds-progress-back.md)
 - [A limit that was adjusted often stopped a build](bugs/a-wavering-limit-stopped-a-build.md)
 - [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
@@ -73,6 +74,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A checkpoint of a drop lost its kept rows](bugs/a-checkpoint-of-a-drop-lost-its-kept-rows.md)
 - [A commit that landed got 400](bugs/a-commit-that-landed-got-400.md)
 - [A creation that never got its name kept its rows](bugs/a-creation-that-never-got-its-name.md)
 - [A log that was cut back needed objects that cleanup had deleted](bugs/a-cut-back-log-needed-deleted-objects.md)
@@ -82,24 +84,33 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A drop saves no request ids if all of a table's receipts are archived](bugs/a-drop-saves-no-requests-if-all-receipts-are-archived.md)
 - [A dropped table acknowledged its successor's commit](bugs/a-dropped-table-acknowledged-its-successors-commit.md)
 - [A half-closing client gets 503 after a rejection](bugs/a-half-closing-client-gets-503.md)
+- [A jumping clock forgot a dropped table's requests](bugs/a-jumping-clock-forgot-a-dropped-tables-requests.md)
 - [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
+- [A late copy of a request with no header undid a drop or a rejection](bugs/a-late-bare-request-undid-a-drop.md)
 - [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)
 - [A late creation outlasted 16 tables of its name](bugs/a-late-creation-outlasted-16-tables.md)
 - [A late drop ignored what its sender saw](bugs/a-late-drop-ignored-what-its-sender-saw.md)
+- [A listing beside a trim found no checkpoint](bugs/a-listing-beside-a-trim-found-no-checkpoint.md)
 - [A lost boundary hid a trim for a second](bugs/a-lost-boundary-hid-a-trim-for-a-second.md)
+- [A lost catalog freed its names](bugs/a-lost-catalog-freed-its-names.md)
 - [A lost first slot took its table's name for good](bugs/a-lost-first-slot-took-the-name.md)
 - [A lost slot was taken for the log's end](bugs/a-lost-slot-was-taken-for-the-end.md)
+- [A lost witness counted as none](bugs/a-lost-witness-counted-as-none.md)
 - [A repeat got 400, and a forwarded copy then committed](bugs/a-refused-repeat-and-a-forwarded-copy.md)
 - [A reload was taken for a late copy](bugs/a-reload-was-taken-for-a-late-copy.md)
 - [A repeat was refused by its own server](bugs/a-repeat-was-refused-by-its-own-server.md)
 - [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
 - [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
+- [A table existed and was not listed](bugs/a-table-existed-and-was-not-listed.md)
 - [An upload outlived the ids that it used](bugs/an-upload-outlived-the-ids-that-it-used.md)
 - [Commands guessed their outcome](bugs/commands-guessed-their-outcome.md)
 - [Empty replies of type HTML stopped every write](bugs/empty-replies-of-type-html-stopped-writes.md)
+- [One instant named two tables](bugs/one-instant-named-two-tables.md)
 - [One slow request stretched a locked step](bugs/one-slow-request-stretched-a-locked-step.md)
 - [Receipts of files grew for good](bugs/receipts-grew-for-good.md)
 - [Request ids merged, or were ignored](bugs/request-ids-merged-or-were-ignored.md)
+- [The log took what it could not read](bugs/the-log-took-what-it-could-not-read.md)
+- [The runbook deleted a lost slot's copy](bugs/the-runbook-deleted-a-lost-slots-copy.md)
 
 ## Keys, settling and compaction
 
@@ -119,6 +130,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A follower of a keyed table had no past](bugs/a-follower-of-a-keyed-table-had-no-past.md)
 - [A worker that hung on its range stopped settling](bugs/a-hung-keeper-stopped-settling.md)
 - [An incremental scan of exactly one upsert was empty](bugs/a-scan-of-one-upsert-was-empty.md)
+- [A waiting read did not hurry a backlog](bugs/a-waiting-read-did-not-hurry-a-backlog.md)
 - [Compaction could add debt](bugs/compaction-added-debt.md)
 - [Duplicate keys were counted before earlier writes were settled](bugs/duplicates-were-counted-before-settling.md)
 
@@ -143,7 +155,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A covered lookup of many values in address order read data files](bugs/a-covered-list-by-address-read-data.md)
 - [A covered lookup in address order read data files](bugs/a-covered-lookup-by-address-read-data.md)
 - [A frequent value in index order took quadratic time](bugs/a-frequent-value-in-order-was-quadratic.md)
+- [A lookup dropped a column of its file of values](bugs/a-lookup-dropped-a-column-of-its-values.md)
 - [A lookup failed on a run that it had just had discarded](bugs/a-lookup-failed-on-a-run-that-it-had-discarded.md)
+- [A panel outlived its end](bugs/a-panel-outlived-its-end.md)
 - [A read by time reached the next table of its name](bugs/a-read-by-time-reached-the-next-table.md)
 - [A read by time went by the wrong clock](bugs/a-read-by-time-went-by-the-wrong-clock.md)
 - [One slow reader of a scan got other clients' lookups refused](bugs/a-slow-scan-got-lookups-refused.md)
@@ -151,6 +165,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An added column ended a resumed read](bugs/an-added-column-ended-a-resumed-read.md)
 - [An empty reply counted as done, and a gateway's 404 as absent](bugs/an-empty-reply-counted-as-done.md)
 - [An error was read as a row](bugs/an-error-was-read-as-a-row.md)
+- [Bytes were looked up as their Base64](bugs/bytes-were-looked-up-as-their-base64.md)
 - [One time gave two instants](bugs/one-time-gave-two-instants.md)
 - [Repeated takeovers had reads refused](bugs/takeovers-had-reads-refused.md)
 - [Reads that waited for settling took every place of a server](bugs/waiting-reads-took-every-place.md)
@@ -171,19 +186,28 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [A brief denial expired followed snapshots](bugs/a-brief-denial-expired-followed-snapshots.md)
 - [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
+- [A change of columns was recorded in pieces](bugs/a-change-of-columns-was-recorded-in-pieces.md)
 - [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
 - [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
+- [A followed table differed from its source](bugs/a-followed-table-differed-from-its-source.md)
+- [A follower guessed what its source still had](bugs/a-follower-guessed-what-its-source-still-had.md)
 - [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
 - [A late follower skipped whole snapshots](bugs/a-late-follower-skipped-whole-snapshots.md)
 - [A moved source kept its deleted rows](bugs/a-moved-source-kept-its-deleted-rows.md)
+- [A plan or a look failed by chance](bugs/a-plan-or-a-look-failed-by-chance.md)
+- [A read of the latest was expired](bugs/a-read-of-the-latest-was-expired.md)
+- [A read token was told a catalog's password](bugs/a-read-token-was-told-a-catalogs-password.md)
 - [A replaced source failed its indexes for good](bugs/a-replaced-source-failed-its-indexes.md)
 - [Time travel lost rows after a partition column was retyped](bugs/a-retyped-partition-column-lost-rows.md)
 - [A reused path kept its old entries](bugs/a-reused-path-kept-its-old-entries.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
+- [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
+- [One vacuumed file expired whole versions](bugs/one-vacuumed-file-expired-whole-versions.md)
 - [Ordinary changes stopped following or planning for good](bugs/ordinary-changes-stopped-following.md)
+- [Readers of manifests got a replaced row back](bugs/readers-of-manifests-got-a-replaced-row-back.md)
 - [A repair missed the files that the source had cleaned up](bugs/repair-missed-files-that-the-source-had-cleaned.md)
 
 ## Iceberg clients and connectors
@@ -210,41 +234,58 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [Spark's cached table lacked a partition spec](bugs/a-cached-table-lacked-a-spec.md)
 - [A changelog from before the listed commits was empty](bugs/a-changelog-before-the-cut-was-empty.md)
+- [A changelog left out a deletion of whole files](bugs/a-changelog-left-out-a-deletion.md)
 - [A client deleted the files of its commit](bugs/a-client-deleted-the-files-of-its-commit.md)
 - [A client denied the table that it had made through a server of 0.3.0](bugs/a-client-denied-its-own-table.md)
+- [A cut manifest list of an earlier snapshot gave an empty table](bugs/a-cut-list-of-an-earlier-snapshot-was-empty.md)
 - [An imported file can change after its plan](bugs/a-file-can-change-after-its-plan.md)
+- [A filter on the greatest float found nothing](bugs/a-filter-on-the-greatest-float-found-nothing.md)
 - [A first plan failed on a stopping server](bugs/a-first-plan-failed-on-a-stopping-server.md)
 - [A frozen server holds a stream for 10 s](bugs/a-frozen-server-holds-a-stream.md)
 - [A large Iceberg commit was not copied](bugs/a-large-iceberg-commit-was-not-copied.md)
+- [A limited admin changed other namespaces](bugs/a-limited-admin-changed-other-namespaces.md)
 - [A partition of NaN could not be planned](bugs/a-nan-partition-could-not-be-planned.md)
 - [A plan reused a delete file after a repair](bugs/a-plan-reused-a-delete-file-after-a-repair.md)
+- [A planned scan was newer than its handle](bugs/a-planned-scan-was-newer-than-its-handle.md)
 - [A quiet table ended a Spark stream](bugs/a-quiet-table-ended-a-spark-stream.md)
 - [A renamed column failed or lost rows in plans](bugs/a-renamed-column-lost-rows-in-plans.md)
+- [A reply that was cut in its headers counted as whole](bugs/a-reply-cut-in-its-headers-counted-as-whole.md)
 - [A savepoint stopped a Flink upsert job for good](bugs/a-savepoint-stopped-a-flink-upsert-job.md)
 - [A scheduled Spark stream ends one retention after its first run](bugs/a-scheduled-spark-stream-ends-after-the-retention.md)
+- [A small side was read without the session's settings](bugs/a-small-side-ignored-the-sessions-settings.md)
 - [A staged creation's files stayed for ever](bugs/a-staged-creations-files-stayed.md)
 - [The old versions of a staged creation's files stayed](bugs/a-staged-creations-old-versions-stayed.md)
+- [A statement brought back a row that was deleted while it ran](bugs/a-statement-brought-back-a-deleted-row.md)
 - [A stream from a shared time skipped commits](bugs/a-stream-from-a-shared-time-skipped-commits.md)
 - [A stream was told to purge again](bugs/a-stream-was-told-to-purge-again.md)
 - [A time gave an unpublished snapshot](bugs/a-time-gave-an-unpublished-snapshot.md)
+- [A variant kept a Delta table from its indexes](bugs/a-variant-kept-a-delta-table-from-its-indexes.md)
 - [A widened partition column failed time travel](bugs/a-widened-partition-failed-time-travel.md)
 - [Alerts missed the first damage, and Iceberg's commits](bugs/alerts-missed-first-damage-and-iceberg-commits.md)
 - [An empty append hangs a stream that plans asynchronously](bugs/an-empty-append-hangs-an-async-stream.md)
 - [An export took a path's value from a damaged manifest](bugs/an-export-took-a-path-value-from-a-damaged-manifest.md)
+- [An Iceberg append wiped a missing column](bugs/an-iceberg-append-wiped-a-missing-column.md)
 - [An index narrowed a followed table's plan too far](bugs/an-index-narrowed-a-plan-too-far.md)
+- [An index upset Spark's pruning of partitions](bugs/an-index-upset-sparks-pruning-of-partitions.md)
 - [An infinity hid a list with zero from its guard](bugs/an-infinity-hid-a-list-with-zero.md)
+- [An unreported scan let an insert replace a newer row](bugs/an-unreported-scan-let-an-insert-replace-a-row.md)
 - [An Iceberg table with both zeros in one partition was refused](bugs/both-zeros-in-one-partition.md)
 - [`CREATE TABLE AS` dropped the period of erasure](bugs/create-table-as-dropped-the-period-of-erasure.md)
 - [Engines read a file in their own ways](bugs/engines-read-a-file-in-their-own-ways.md)
 - [`export` called a sound table damaged](bugs/export-called-a-sound-table-damaged.md)
 - [An export failed on a deleted row](bugs/export-failed-on-a-deleted-row.md)
 - [Export gave wrong rows with status 0](bugs/export-gave-wrong-rows-with-status-0.md)
+- [False bounds made a client skip rows](bugs/false-bounds-made-a-client-skip-rows.md)
 - [Files under an Iceberg table's data path were imported as they lay](bugs/files-under-an-iceberg-data-path-were-imported.md)
 - [Flink dropped -0.0 in a followed table](bugs/flink-dropped-a-followed-negative-zero.md)
 - [Flink dropped -0.0](bugs/flink-dropped-negative-zero.md)
 - [Flink fails on a decimal literal](bugs/flink-fails-on-a-decimal-literal.md)
+- [Flink trusted a key at a snapshot with duplicates](bugs/flink-trusted-a-key-with-old-duplicates.md)
 - [Flink was taken for Spark, and dropped -0.0](bugs/flink-was-taken-for-spark.md)
 - [Flink's delete files outlasted a purge](bugs/flinks-delete-files-outlasted-a-purge.md)
+- [Flink's join went blind after its index changed](bugs/flinks-join-went-blind-after-its-index-changed.md)
+- [Flink's retries mixed up maps](bugs/flinks-retries-mixed-up-maps.md)
+- [Flink's retries took a failure for no match](bugs/flinks-retries-took-a-failure-for-no-match.md)
 - [The guards for Iceberg clients failed open](bugs/guards-for-iceberg-clients-failed-open.md)
 - [After a log was cut back, Iceberg clients got the commit that was given up](bugs/iceberg-files-of-a-lost-history-were-reused.md)
 - [Iceberg's generic reader swapped columns](bugs/icebergs-generic-reader-swapped-columns.md)
@@ -266,12 +307,18 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Row lineage has no place in a plan](bugs/row-lineage-has-no-place-in-a-plan.md)
 - [A table that was made again or restored reused snapshot ids](bugs/snapshot-ids-came-again.md)
 - [Spark missed a negative zero in a path](bugs/spark-missed-a-negative-zero-in-a-path.md)
+- [Spark took a linked file for a pruned one](bugs/spark-took-a-linked-file-for-pruned.md)
+- [Spark's extension changed values in a user's Delta table](bugs/sparks-extension-changed-a-users-delta-table.md)
+- [Spark's functions saw that an index's rows come in other partitions](bugs/sparks-functions-saw-an-indexs-partitions.md)
 - [Spark's infinite literal failed](bugs/sparks-infinite-literal-failed.md)
 - [Spark's purge deleted a followed table's source](bugs/sparks-purge-deleted-a-followed-source.md)
 - [Stock readers took values from damaged pages](bugs/stock-readers-took-values-from-damaged-pages.md)
 - [The guard against an Iceberg table's data folder had gaps](bugs/the-guard-of-iceberg-folders-had-gaps.md)
 - [Time travel lost the guards of a renamed column](bugs/time-travel-lost-the-guards-of-a-renamed-column.md)
 - [A filter on an earlier snapshot met today's partitions](bugs/time-travel-met-todays-partitions.md)
+- [Trino's insert starved on a busy table](bugs/trinos-insert-starved-on-a-busy-table.md)
+- [Trino's plugin gave a struct of nulls for a null](bugs/trinos-plugin-gave-a-struct-of-nulls.md)
+- [Trino's removal of orphans deleted live files](bugs/trinos-removal-of-orphans-deleted-live-files.md)
 
 ## Imports, input and output
 
@@ -288,46 +335,71 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [007 replaced 7 in an imported table](bugs/007-replaced-7-in-an-imported-table.md)
 - [A broken page of numbers was imported](bugs/a-broken-page-of-numbers-was-imported.md)
+- [A column of doubles was guessed as text](bugs/a-column-of-doubles-was-guessed-as-text.md)
 - [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
 - [A flipped bit in an imported file gave another value](bugs/a-flipped-bit-in-an-import-gave-another-value.md)
 - [A float condition was rounded](bugs/a-float-condition-was-rounded.md)
+- [A guessed field of a struct lost its zeros](bugs/a-guessed-field-of-a-struct-lost-its-zeros.md)
 - [A hash in a file's name passed the import's guard](bugs/a-hash-in-a-name-passed-the-import-guard.md)
 - [A header with no letter or digit ran into the rows](bugs/a-header-of-signs-ran-into-the-rows.md)
 - [A CSV header with no place for our mark was taken for ours](bugs/a-header-with-no-mark-was-taken-for-ours.md)
 - [A CSV row that waited for its header was not counted](bugs/a-held-csv-row-was-not-counted.md)
 - [A large import still holds commits](bugs/a-large-import-still-holds-commits.md)
+- [A later part of a commit wiped an earlier one](bugs/a-later-part-wiped-an-earlier-one.md)
 - [A long imported key could not be deleted](bugs/a-long-imported-key-could-not-be-deleted.md)
+- [A map lost the entries of a repeated key](bugs/a-map-lost-the-entries-of-a-repeated-key.md)
 - [A missing locale changed keys](bugs/a-missing-locale-changed-keys.md)
+- [A missing time of fastparquet became a date](bugs/a-missing-time-of-fastparquet-became-a-date.md)
 - [A name meant another column in an earlier snapshot](bugs/a-name-meant-another-column.md)
 - [A named file that its table had removed was imported](bugs/a-named-file-that-its-table-had-removed-was-imported.md)
 - [A new level of folders was passed over](bugs/a-new-level-of-folders-was-passed-over.md)
 - [A partition of a Delta table was imported with its removed files](bugs/a-partition-of-a-delta-table-was-imported.md)
+- [A range index of pandas became null](bugs/a-range-index-of-pandas-became-null.md)
+- [A refused commit partitioned the table](bugs/a-refused-commit-partitioned-the-table.md)
+- [A refused import left its table](bugs/a-refused-import-left-its-table.md)
 - [A reordered import cannot be told from a rotten copy](bugs/a-reordered-import-cannot-be-told-from-a-rotten-copy.md)
+- [A struct that lacked a field wiped it](bugs/a-struct-that-lacked-a-field-wiped-it.md)
 - [A file called .tsv got commas](bugs/a-tsv-file-got-commas.md)
 - [A unit of durations was recorded for any field](bugs/a-unit-was-recorded-for-any-field.md)
 - [A write of durations failed in an upgrade](bugs/a-write-of-durations-failed-in-an-upgrade.md)
+- [A write wiped an added column](bugs/a-write-wiped-an-added-column.md)
+- [A write wiped values that it did not mention](bugs/a-write-wiped-values-that-it-did-not-mention.md)
+- [An explicit refuse was ignored](bugs/an-explicit-refuse-was-ignored.md)
+- [An import called a rewritten file taken](bugs/an-import-called-a-rewritten-file-taken.md)
+- [An import kept part 9 over part 10](bugs/an-import-kept-part-9-over-part-10.md)
 - [An imported file disagreed with its partition](bugs/an-imported-file-disagreed-with-its-partition.md)
+- [An upload wiped a column of paths](bugs/an-upload-wiped-a-column-of-paths.md)
 - [Other programs' CSV lost apostrophes](bugs/csv-lost-apostrophes.md)
 - [One duration became two numbers, by pandas' two engines](bugs/durations-from-two-pandas-engines.md)
 - [Durations that came through `write` mixed units](bugs/durations-from-write-mixed-units.md)
 - [Durations locked in a wrong unit](bugs/durations-locked-in-a-wrong-unit.md)
 - [Durations mixed behind a first file of nulls](bugs/durations-mixed-behind-a-file-of-nulls.md)
 - [Durations mixed in a column that was added](bugs/durations-mixed-in-an-added-column.md)
+- [Durations of Spark mixed with those of pandas](bugs/durations-of-spark-mixed-with-those-of-pandas.md)
 - [fastparquet's values that look like further folders were cut](bugs/fastparquet-values-that-look-like-folders.md)
 - [fastparquet's values were cut at a slash](bugs/fastparquet-values-were-cut-at-a-slash.md)
+- [Files of a first commit wiped each other](bugs/files-of-a-first-commit-wiped-each-other.md)
+- [JSON dropped an entry of a map](bugs/json-dropped-an-entry-of-a-map.md)
 - [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
 - [Times of day from 0.1.0 mixed their units](bugs/old-times-of-day-mixed-their-units.md)
 - [Ordinary folders were refused or got another type](bugs/ordinary-folders-were-refused-or-retyped.md)
 - [Our own CSV asked for an option](bugs/our-own-csv-asked-for-an-option.md)
 - [`--output` lost lines and modes](bugs/output-files-lost-lines-and-modes.md)
+- [Partitions that were imported one by one lost their column](bugs/partitions-that-were-imported-one-by-one-lost-their-column.md)
 - [Paths gave other values than their writer meant](bugs/paths-gave-other-values.md)
 - [Quotes alone did not show whose CSV it was](bugs/quotes-alone-did-not-show-whose-csv-it-was.md)
 - [Times of day that had all been replaced were refused for good](bugs/replaced-times-of-day-were-refused-for-good.md)
+- [Sparse columns of Polars passed the guards](bugs/sparse-columns-of-polars-passed-the-guards.md)
 - [Quotes, spaces and charsets were misread](bugs/text-files-were-misread.md)
+- [The guard of missing values raced a commit](bugs/the-guard-of-missing-values-raced-a-commit.md)
+- [The old command put apostrophes into values](bugs/the-old-command-put-apostrophes-into-values.md)
+- [Timestamps became nanoseconds beside milliseconds](bugs/timestamps-became-nanoseconds-beside-milliseconds.md)
 - [Types that only a note or a name shows](bugs/types-that-only-notes-show.md)
 - [Files that could never be read got in](bugs/unreadable-files-got-in.md)
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
+- [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
 
 ## Parquet and the formats of runs
 
@@ -367,13 +439,17 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A brief denial let a sound file be given up](bugs/a-brief-denial-gave-up-a-sound-file.md)
 - [A checkpoint that wrote many keys twice never committed](bugs/a-checkpoint-that-wrote-many-keys-twice-never-committed.md)
 - [A cluster was started inside its store](bugs/a-cluster-was-started-inside-its-store.md)
+- [A compaction lands in a blank store](bugs/a-compaction-lands-in-a-blank-store.md)
 - [A copy of the main store deleted the live cluster's files](bugs/a-copy-of-the-main-store-deleted-live-files.md)
 - [A node of another store, or of a copy, took live work](bugs/a-copy-of-the-store-took-live-work.md)
+- [A copy takes the stores of a silent original](bugs/a-copy-takes-the-stores-of-a-silent-original.md)
 - [A damaged checkpoint stopped a whole log](bugs/a-damaged-checkpoint-stopped-a-whole-log.md)
 - [A brief denial of the cluster's own store failed a build](bugs/a-denial-to-workers-failed-a-build.md)
 - [A digest was taken of rotten bytes](bugs/a-digest-was-taken-of-rotten-bytes.md)
+- [A first start claims a mount point](bugs/a-first-start-claims-a-mount-point.md)
 - [A follower missed a slot that was lost at once](bugs/a-follower-missed-a-slot-lost-at-once.md)
 - [A frozen main store blocked a takeover beside a separate log store](bugs/a-frozen-main-store-blocked-a-takeover.md)
+- [A further store's key cannot be changed](bugs/a-further-stores-key-cannot-be-changed.md)
 - [A file that the workers could read was given up](bugs/a-give-up-asked-no-worker.md)
 - [A key lookup missed a live row after deletes were given up](bugs/a-key-lookup-missed-a-row-after-a-give-up.md)
 - [A file that S3 denies for good could not be given up](bugs/a-locked-file-could-not-be-given-up.md)
@@ -383,11 +459,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [One lost key set made a keyed table unreadable for good](bugs/a-lost-key-set-ended-a-table.md)
 - [A lost layout was replaced by another](bugs/a-lost-layout-was-replaced.md)
 - [A lost list hid replaced files from a purge](bugs/a-lost-list-hid-replaced-files.md)
+- [A lost time reads the backup](bugs/a-lost-time-reads-the-backup.md)
 - [A merge could take a lost history's receipt](bugs/a-merge-took-a-lost-historys-receipt.md)
 - [A new node started a cluster on a mount point](bugs/a-new-node-started-on-a-mount-point.md)
 - [A plain repair brought a deleted row back](bugs/a-plain-repair-undid-a-delete.md)
+- [A repair missed what cleanup had taken](bugs/a-repair-missed-what-cleanup-had-taken.md)
 - [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
 - [A repeat undid the return to an earlier limit](bugs/a-repeat-undid-a-restored-limit.md)
+- [A resting table's run is not rebuilt](bugs/a-resting-tables-run-is-not-rebuilt.md)
 - [A restore could not choose its stores again](bugs/a-restore-could-not-choose-again.md)
 - [The runbook's restore left a rotten object in place](bugs/a-restore-left-a-rotten-object.md)
 - [A restore used instants again](bugs/a-restore-uses-instants-again.md)
@@ -402,26 +481,34 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A timeout made a sound vector count as lost](bugs/a-timeout-made-a-vector-count-as-lost.md)
 - [A trial took the live stores when only a worker had been upgraded](bugs/a-trial-took-live-stores-beside-an-upgraded-worker.md)
 - [A worker that ran through a restore left a superseded row alive](bugs/a-worker-remembered-a-lost-history.md)
+- [A write makes folders on the mount point](bugs/a-write-makes-folders-on-the-mount-point.md)
+- [An emptied store was listed as empty](bugs/an-emptied-store-was-listed-as-empty.md)
 - [A backup of several stores from 0.3.0 could not move](bugs/an-old-backup-could-not-move.md)
 - [A descriptor from a backup led back to the old log](bugs/an-old-descriptor-led-back-to-the-old-log.md)
 - [An old worker let unreadable text in](bugs/an-old-worker-let-unreadable-text-in.md)
 - [An output that was not there was recorded](bugs/an-output-that-was-not-there-was-recorded.md)
 - [An unmounted folder took commits](bugs/an-unmounted-folder-took-commits.md)
 - [An upgrade from the first release lost rows](bugs/an-upgrade-from-the-first-release-lost-rows.md)
+- [Both copies of a delete share a store](bugs/both-copies-of-a-delete-share-a-store.md)
 - [Deletes were given up on the server's word](bugs/deletes-were-given-up-on-the-servers-word.md)
+- [Giving up a store deletes sound inputs](bugs/giving-up-a-store-deletes-sound-inputs.md)
 - [Giving up the keys of rows undid later deletes](bugs/giving-up-keys-undid-other-deletes.md)
+- [Iceberg clients stop while a store is away](bugs/iceberg-clients-stop-while-a-store-is-away.md)
 - [A lost vector or shard of the delete log had no way out](bugs/lost-deletes-ended-a-table.md)
+- [Lost keys cannot be given up as repair names them](bugs/lost-keys-cannot-be-given-up-as-repair-names-them.md)
 - [Lost plain deletes have no second copy](bugs/lost-plain-deletes-have-no-second-copy.md)
 - [Lost receipts had no way out](bugs/lost-receipts-had-no-way-out.md)
 - [Lost block sums stayed lost](bugs/lost-sums-stayed-lost.md)
 - [MinIO locks a slot while a put's body is on its way](bugs/minio-locks-a-slot-during-a-put.md)
 - [MinIO with two pools let two conditional puts win](bugs/minio-with-two-pools-let-two-puts-win.md)
+- [No commit passes after the upload store is retired](bugs/no-commit-passes-after-the-upload-store-is-retired.md)
 - [One quick reply throttled a worker for good](bugs/one-quick-reply-throttled-for-good.md)
 - [One rotten object stopped all settling](bugs/one-rotten-object-stopped-all-settling.md)
 - [Receipts were given up on the server's word](bugs/receipts-were-given-up-on-the-servers-word.md)
 - [A repair deleted the only sound copy of compacted rows](bugs/repair-deleted-the-inputs-of-a-damaged-output.md)
 - [A plain repair passed over rot](bugs/repair-passed-over-rot.md)
 - [A repair refused a file that settling had left behind](bugs/repair-refused-a-file-that-settling-had-left-behind.md)
+- [Restores that went unnoticed](bugs/restores-that-went-unnoticed.md)
 - [The command refused a rotating token file](bugs/the-command-refused-a-rotating-token-file.md)
 - [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
 - [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
@@ -439,6 +526,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A build restarted the period of erasure](bugs/a-build-restarted-the-erasure-clock.md)
 - [A cut-off sequencer kept its table for 20 s](bugs/a-cut-off-sequencer-kept-its-table-for-20-s.md)
 - [A damaged manifest failed every purge](bugs/a-damaged-manifest-failed-every-purge.md)
+- [A deletion asks the index of another column](bugs/a-deletion-asks-the-index-of-another-column.md)
+- [A deletion begins again and takes later rows](bugs/a-deletion-begins-again-and-takes-later-rows.md)
+- [A deletion believes false statistics](bugs/a-deletion-believes-false-statistics.md)
+- [A deletion ignored the options for its file of values](bugs/a-deletion-ignored-the-options-for-its-values.md)
 - [A failed index kept the value of a path](bugs/a-failed-index-kept-a-paths-value.md)
 - [A fast clock put off erasure](bugs/a-fast-clock-put-off-erasure.md)
 - [A fast clock's last stamp held the horizon](bugs/a-fast-clocks-last-stamp-held-the-horizon.md)
@@ -455,11 +546,15 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A purge sets a build's progress back](bugs/a-purge-sets-a-builds-progress-back.md)
 - [A restart made instants young again](bugs/a-restart-made-instants-young-again.md)
 - [A resting table kept its old versions](bugs/a-resting-table-kept-old-versions.md)
+- [A resumed deletion has no author](bugs/a-resumed-deletion-has-no-author.md)
 - [A running build kept erased values](bugs/a-running-build-kept-erased-values.md)
 - [One wrong clock deleted the rows that a drop keeps](bugs/a-wrong-clock-deleted-a-drops-kept-rows.md)
 - [An unreadable file kept later rows' index values](bugs/an-unreadable-file-kept-index-values.md)
 - [`clean` freed nothing on a full store if the table had an index](bugs/clean-freed-nothing-beside-an-index.md)
 - [Cleanup deleted another program's files](bugs/cleanup-deleted-another-programs-files.md)
+- [Cleanup deleted the inputs of two lost compactions](bugs/cleanup-deleted-the-inputs-of-two-lost-compactions.md)
+- [Cleanup trusted a rotten vector](bugs/cleanup-trusted-a-rotten-vector.md)
+- [Cleanup went on with no checkpoint](bugs/cleanup-went-on-with-no-checkpoint.md)
 - [An export in place kept bounds of UUIDs](bugs/in-place-exports-kept-uuid-bounds.md)
 - [The rows that a drop kept could not be read after a long tail](bugs/kept-rows-could-not-be-read.md)
 - [Manifests kept the deletes that had been given up](bugs/manifests-kept-the-deletes-that-were-given-up.md)
@@ -471,6 +566,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The report of a purge said to delete a live lake](bugs/the-report-said-to-delete-a-live-lake.md)
 - [The status page kept old news](bugs/the-status-page-kept-old-news.md)
 - [A plain repair expired all history during throttling](bugs/throttling-expired-all-history.md)
+- [Values from JSON match nothing](bugs/values-from-json-match-nothing.md)
 
 ## Memory and scale
 
@@ -566,6 +662,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Simulating the real code](decisions/simulating-the-real-code.md)
 - [Stacking the engine's packages](decisions/stacking-the-engine.md)
 - [A benchmark of the customer's table](decisions/the-customers-benchmark.md)
+- [The work that CI refused](decisions/the-work-that-ci-refused.md)
 - [What a release is checked with](decisions/what-a-release-is-checked-with.md)
 - [What the fixes of losses cost](decisions/what-the-fixes-of-losses-cost.md)
 - [What the guards cost](decisions/what-the-guards-cost.md)
@@ -573,6 +670,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Bugs**
 
 - [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
+- [A test compiled beside other tests](bugs/a-test-compiled-beside-other-tests.md)
 - [A test of closing passed by luck](bugs/a-test-of-closing-passed-by-luck.md)
 - [A test of even ranges failed now and then](bugs/a-test-of-even-ranges-failed-now-and-then.md)
 - [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)
@@ -580,6 +678,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Bugs that the simulation found](bugs/bugs-found-by-simulation.md)
 - [Most new guards against loss had no mutation](bugs/guards-against-loss-had-no-mutations.md)
 - [Leads that got no fix](bugs/leads-that-got-no-fix.md)
+- [Seeds that failed by chance](bugs/seeds-that-failed-by-chance.md)
 - [Tests raced with a running node](bugs/tests-raced-with-a-running-node.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)

@@ -1,8 +1,8 @@
 """Runs scripts that show known bugs on real processes, and expects each to fail.
 
 A script exits with 1 while its bug shows, 0 once the behaviour is right, and 2 if it cannot set its case up. One that
-no longer fails must go, with its line in README.md. Those in timed.txt depend on a race, a clock or a nearly full heap,
-so their outcome is only reported.
+no longer fails must go, with its line in README.md. Those in timed.txt are slow, or depend on a race, a clock or a heap's
+size. They run only when named or with --all, and their outcome is only reported.
 """
 
 import argparse
@@ -40,7 +40,8 @@ def behaves_as_expected(script: Path, control: bool, timed: set[str]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="bin/test-known-bugs", description=__doc__)
-    parser.add_argument("names", nargs="*", metavar="NAME", help="such as history or history/06; the default is all")
+    parser.add_argument("names", nargs="*", metavar="NAME", help="such as caveats or caveats/08")
+    parser.add_argument("--all", action="store_true", help="also run the scripts in timed.txt")
     parser.add_argument("--control", action="store_true", help="leave each trigger out, and expect the script to pass")
     arguments = parser.parse_args()
 
@@ -54,6 +55,8 @@ def main() -> int:
         parser.error("No script has such a name.")
 
     timed = set((HERE / "timed.txt").read_text().split())
+    if not arguments.names and not arguments.all:
+        chosen = [script for script in chosen if name_of(script) not in timed]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_SCRIPT)) as pool:
         results = list(pool.map(lambda script: behaves_as_expected(script, arguments.control, timed), chosen))
     print(f"{results.count(True)} of {len(results)} scripts of known bugs behaved as expected")

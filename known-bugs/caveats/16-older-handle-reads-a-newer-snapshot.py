@@ -1,0 +1,23 @@
+"""An older PyIceberg handle gives the rows of the newest snapshot that its catalog object has loaded.
+
+On a plain Iceberg table a handle stays at its snapshot. --control loads no second handle.
+"""
+
+from pyiceberg.catalog import load_catalog
+from rig import CONTROL, run
+
+
+def case(site):
+    node = site.node()
+    node.create("t", {"id": "long"})
+    node.write("t", {"id": [1]})
+    catalog = load_catalog("tm", type="rest", uri=node.url + "/iceberg")
+    handle = catalog.load_table("default.t")
+    node.write("t", {"id": [2]})
+    if not CONTROL:
+        catalog.load_table("default.t")
+    got = sorted(handle.scan().to_arrow()["id"].to_pylist())
+    return got == [1], f"expected [1], the rows of the handle's snapshot, got {got}"
+
+
+run(case)

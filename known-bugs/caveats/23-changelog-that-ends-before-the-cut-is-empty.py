@@ -1,0 +1,32 @@
+"""Spark's changelog with an end and no start is empty, with no error, once over 100 later commits have been made.
+
+All are retained.
+--control makes 10 later commits.
+"""
+
+import time
+
+from rig import CONTROL, attempt, run
+from rig.engines import Spark
+
+
+def case(site):
+    def changes():
+        spark.sql(f"CALL tm.system.create_changelog_view(table => 'default.t', changelog_view => 'changes', options => map('end-timestamp', '{end}'))")
+        return sorted(int(row[0]) for row in spark.sql("SELECT id FROM changes"))
+
+    node = site.node()
+    spark = Spark(node)
+    node.create("t", {"id": "long"})
+    for row in 1, 2:
+        node.write("t", {"id": [row]})
+    time.sleep(0.5)
+    end = int(time.time() * 1000)
+    time.sleep(0.5)
+    for row in range(10 if CONTROL else 120):
+        node.write("t", {"id": [100 + row]})
+    got = attempt(changes)
+    return got == [1, 2] or (isinstance(got, str) and not CONTROL), f"expected [1, 2] or an error, got {got}"
+
+
+run(case)
