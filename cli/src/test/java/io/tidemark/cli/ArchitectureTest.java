@@ -116,7 +116,8 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "IndexFailed, BuildFailures AbortIndex SchemaFollowed",
-        "Cleaned, Cleanup ExpiryProof EarlyExpiry LostReceipts FilesWithdrawn",
+        "Cleaned, Cleanup ExpiryProof EarlyExpiry LostReceipts FilesWithdrawn SnapshotsLost",
+        "SnapshotsLost, RemovalInquiry",
         "FilesWithdrawn, EarlyExpiry"
     })
     void fewClassesMakeARecordThatCannotBeUndone(String change, String makers) {

@@ -93,7 +93,11 @@ class StoredClusterTest {
 
     @Test
     void anImportGoesOnFromItsSteps() throws IOException {
-        shell.ok("import unfinished s3://lake/many");
+        // A step is of a list of files, and the command that made these listed 10.parquet before 9.parquet.
+        List<String> files = client.newFilesAt("s3://lake/many", "unfinished").stream()
+                .sorted()
+                .toList();
+        client.table("unfinished").importFiles("again", files);
 
         assertThat(cluster.log()).containsPattern("has [1-9][0-9]* of its footers from an earlier try");
         assertThat(shell.rows("scan unfinished"))

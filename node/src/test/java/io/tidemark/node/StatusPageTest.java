@@ -253,7 +253,7 @@ class StatusPageTest {
                     .until(
                             () -> downloads.toFile().listFiles((_, name) -> name.endsWith(".csv")),
                             files -> files.length == 1);
-            assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("249,a,'=1+1");
+            assertThat(Files.readAllLines(saved[0].toPath())).hasSize(251).contains("\"249\",\"a\",\"'=1+1\"");
             assertThat(saved[0].getName()).matches(".+-by_tag-[0-9]+-[0-9a-z]+\\.csv");
             expect("indexes", "lookups, 0 plans, last at");
         }
