@@ -1,6 +1,6 @@
 # The journal
 
-`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks.
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -657,6 +657,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The baseline](decisions/baseline.md)
 - [Benchmarks that check every answer](decisions/benchmarks-that-check.md)
 - [Assumptions checked against specifications](decisions/checked-against-specifications.md)
+- [Checks that the fixes changed](decisions/checks-that-the-fixes-changed.md)
 - [Faults of other systems](decisions/faults-of-other-systems.md)
 - [Seams for the list of files and for index terms](decisions/seams-for-files-and-terms.md)
 - [Simulating the real code](decisions/simulating-the-real-code.md)
