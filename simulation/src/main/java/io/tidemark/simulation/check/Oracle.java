@@ -109,6 +109,10 @@ public final class Oracle implements StoreWatcher {
         return model;
     }
 
+    public TableState stateAt(long instant) {
+        return states.get(Math.toIntExact(instant));
+    }
+
     public TableState state() {
         return states.getLast();
     }

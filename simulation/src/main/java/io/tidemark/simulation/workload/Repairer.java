@@ -12,11 +12,13 @@ import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Dice;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
+import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.VectorRef;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A hasty operator, who repairs a table that has lost nothing, and gives up sound files at the first error. */
+/** A hasty operator, who repairs a table for no reason, and gives up sound files at the first error. */
 final class Repairer {
     private final Cluster cluster;
     private final Client client;
@@ -33,6 +35,10 @@ final class Repairer {
     private final Oracle oracle;
     /** Each object is troubled once, so that brief faults never add up to a lasting one. */
     private final Set<String> troubled = new HashSet<>();
+    /** The vectors that had no sound copy at some time during the repairs that may still run. */
+    private final Set<String> lost = new HashSet<>();
+
+    private boolean repairMayRun;
 
     Repairer(Cluster cluster, Client client) {
         this.cluster = cluster;
@@ -42,6 +48,8 @@ final class Repairer {
     }
 
     void step() {
+        repairMayRun = true;
+        noteLosses(oracle.state());
         try {
             if (dice.nextBoolean()) {
                 giveUpASoundFile();
@@ -64,11 +72,42 @@ final class Repairer {
         Violation.unless(
                 !(change instanceof FilesWithdrawn), () -> "A sound object was given up at " + state.instant());
         // Only a repair writes vectors and advances no file.
-        Violation.unless(
-                !(change instanceof VectorsGrown grown
-                        && grown.through() == 0
-                        && grown.files().isEmpty()),
-                () -> "A sound vector was replaced at " + state.instant());
+        if (change instanceof VectorsGrown grown
+                && grown.through() == 0
+                && grown.files().isEmpty()) {
+            Violation.unless(
+                    mendsOnlyLosses(grown, oracle.stateAt(grown.pin())),
+                    () -> "A sound vector was replaced at " + state.instant());
+        }
+        if (repairMayRun) {
+            noteLosses(state);
+        }
+    }
+
+    /** A record with no vector follows the expiry of the instants that alone needed a lost one. */
+    private boolean mendsOnlyLosses(VectorsGrown grown, TableState pinned) {
+        return grown.vectors().isEmpty()
+                ? pinned.retainedFiles().anyMatch(file -> file.removed() && hasLostVector(file))
+                : grown.vectors().keySet().stream()
+                        .allMatch(id -> pinned.file(id) instanceof DataFile file && hasLostVector(file));
+    }
+
+    private boolean hasLostVector(DataFile file) {
+        return file.vector() instanceof VectorRef vector
+                && lost.contains(vector.slice().location());
+    }
+
+    private void noteLosses(TableState state) {
+        vectorsOf(state)
+                .filter(vector -> Stream.of(vector, Twins.of(vector)).allMatch(cluster.faults()::harms))
+                .forEach(lost::add);
+    }
+
+    private static Stream<String> vectorsOf(TableState state) {
+        return state.retainedFiles()
+                .map(DataFile::vector)
+                .filter(Objects::nonNull)
+                .map(vector -> vector.slice().location());
     }
 
     /** An imported one, since those in the store may be hidden, and could then rightly be given up. */
@@ -101,17 +140,15 @@ final class Repairer {
 
     private void repair() {
         if (dice.nextBoolean()) {
-            oneOf(oracle.state()
-                            .retainedFiles()
-                            .map(DataFile::vector)
-                            .filter(Objects::nonNull)
-                            .map(vector -> vector.slice().location()))
+            oneOf(vectorsOf(oracle.state()))
                     .ifPresent(vectors -> trouble(
                             vectors,
                             StoreFault.ofRead(StoreFault.Kind.FAILED, vectors, "the reply broke off"),
                             dice.millis(8000, 25_000)));
         }
         client.execute(new Repair(List.of(), false, dice.nextBoolean()));
+        repairMayRun = false;
+        lost.clear();
         cluster.world().reach(RarePath.REPAIR_DONE);
     }
 

@@ -13,6 +13,7 @@ import io.tidemark.timeline.change.Compacted;
 import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -94,9 +95,18 @@ final class RottenOutputs {
             Violation.unless(
                     !cluster.faults().harms(output)
                             || now.header().dropped()
-                            || NamedObjects.twinned(now).noneMatch(output::equals)
+                            || !isNeeded(output, now)
                             || inputs.stream().allMatch(cluster::stores),
                     () -> "An input of " + output + " was deleted while it could not be read");
         });
+    }
+
+    /** After an early expiry, the state names files of no retained instant until cleanup forgets them. */
+    private static boolean isNeeded(String output, TableState state) {
+        return state.files().vectorObjects().anyMatch(output::equals)
+                ? state.retainedFiles(FileQuery.withVectorIn(Set.of(output)))
+                        .findAny()
+                        .isPresent()
+                : NamedObjects.twinned(state).anyMatch(output::equals);
     }
 }
