@@ -245,6 +245,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A large Iceberg commit was not copied](bugs/a-large-iceberg-commit-was-not-copied.md)
 - [A limited admin changed other namespaces](bugs/a-limited-admin-changed-other-namespaces.md)
 - [A partition of NaN could not be planned](bugs/a-nan-partition-could-not-be-planned.md)
+- [A new handle had another table's cookies](bugs/a-new-handle-had-another-tables-cookies.md)
 - [A plan reused a delete file after a repair](bugs/a-plan-reused-a-delete-file-after-a-repair.md)
 - [A planned scan was newer than its handle](bugs/a-planned-scan-was-newer-than-its-handle.md)
 - [A quiet table ended a Spark stream](bugs/a-quiet-table-ended-a-spark-stream.md)
@@ -268,6 +269,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An index narrowed a followed table's plan too far](bugs/an-index-narrowed-a-plan-too-far.md)
 - [An index upset Spark's pruning of partitions](bugs/an-index-upset-sparks-pruning-of-partitions.md)
 - [An infinity hid a list with zero from its guard](bugs/an-infinity-hid-a-list-with-zero.md)
+- [An old cookie hid the answer to a challenge](bugs/an-old-cookie-hid-the-answer-to-a-challenge.md)
 - [An unreported scan let an insert replace a newer row](bugs/an-unreported-scan-let-an-insert-replace-a-row.md)
 - [An Iceberg table with both zeros in one partition was refused](bugs/both-zeros-in-one-partition.md)
 - [`CREATE TABLE AS` dropped the period of erasure](bugs/create-table-as-dropped-the-period-of-erasure.md)

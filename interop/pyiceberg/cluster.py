@@ -21,8 +21,8 @@ def catalog(server: int = 0, **options: str) -> Catalog:
     return load_catalog("tidemark", type="rest", uri=SERVERS[server] + "/iceberg", **STORAGE, **options)
 
 
-def call(method: str, path: str, body: Any = None) -> Any:
-    response = requests.request(method, SERVERS[0] + path, json=body)
+def call(method: str, path: str, body: Any = None, headers: dict[str, str] | None = None) -> Any:
+    response = requests.request(method, SERVERS[0] + path, json=body, headers=headers)
     if not response.ok:
         raise RuntimeError(response.text)
     return response.json()
@@ -42,7 +42,8 @@ class TableTest(unittest.TestCase):
 
     def create(self, key: list[str], **columns: str) -> None:
         listed = [{"name": name, "type": kind} for name, kind in columns.items()]
-        call("POST", "/v1/tables", {"name": self.name, "columns": listed, "key": key})
+        table = {"name": self.name, "columns": listed, "key": key}
+        call("POST", "/v1/tables", table, {"Tidemark-Request": uuid.uuid4().hex})
 
     def write(self, rows: list[Row], kind: str = "rows") -> int:
         part = requests.post(

@@ -2,7 +2,8 @@ import datetime
 import decimal
 import uuid
 
-from cluster import STORAGE, TableTest, call, rows_of
+import pyarrow as pa
+from cluster import STORAGE, TableTest, call, catalog, rows_of
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import EqualTo, GreaterThan, In, IsNull, LessThanOrEqual, StartsWith
 from pyiceberg.table import StaticTable
@@ -70,6 +71,25 @@ class ReadTest(TableTest):
         self.assertEqual(new.to_polars().collect().rows(), [("a", 77)])
         new.update_schema().add_column("note", StringType()).commit()
         self.assertEqual(rows_of(new.scan()), [{"id": "a", "weight": 77, "note": None}])
+
+    def test_the_handle_from_a_creation_reads_its_own_table(self) -> None:
+        tables, rows = catalog(), pa.table({"id": [1]})
+        tables.create_namespace("n" + self.name)
+        self.addCleanup(tables.drop_namespace, "n" + self.name)
+        for name in self.identifier, f"n{self.name}.t":
+            with self.subTest(name):
+                old = tables.create_table(name, rows.schema)
+                old.append(rows)
+                tables.drop_table(name)
+                table = tables.create_table(name, rows.schema)
+                self.addCleanup(tables.drop_table, name)
+                tables.create_table(name + "_neighbour", rows.schema).append(rows)
+                self.addCleanup(tables.drop_table, name + "_neighbour")
+                self.assertEqual(rows_of(table.scan()), [])
+                with self.assertRaisesRegex(ValueError, "the-table-was-made-again"):
+                    rows_of(old.scan())
+                table.append(pa.table({"id": [2]}))
+                self.assertEqual(rows_of(table.scan()), [{"id": 2}])
 
     def test_filters_on_every_type(self) -> None:
         moment = datetime.datetime(2027, 1, 5, 10, 0, 0, 250)

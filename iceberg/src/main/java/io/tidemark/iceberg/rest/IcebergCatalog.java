@@ -107,7 +107,7 @@ public final class IcebergCatalog {
 
         String tablePath() {
             String tables = path.replaceFirst("(/namespaces/[^/]+/(?:tables/[^/]+)?).*", "$1");
-            return MOUNT + (id.table().isEmpty() ? tables + "tables/" + named().name() : tables);
+            return MOUNT + (id.name().isEmpty() ? tables + "tables/" + named().name() : tables);
         }
 
         LoadedSnapshot loadedSnapshot() {

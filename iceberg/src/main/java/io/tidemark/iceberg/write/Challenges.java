@@ -50,7 +50,7 @@ public record Challenges(Cookies cookies, Caller caller) implements Caller {
 
     private void require(String verb, String name, String state) {
         String cookie = Cookies.PREFIX + verb + "-" + name;
-        if (!cookies.get(cookie).equals(Optional.of(state))) {
+        if (cookies.all(cookie).noneMatch(state::equals)) {
             // With no path it comes back to wherever the client sees this route, also behind a proxy.
             throw new Unconfirmed(
                     "Cannot " + verb + " table '" + name

@@ -26,10 +26,14 @@ public record Cookies(String header) {
     }
 
     Optional<String> get(String name) {
+        return all(name).findFirst();
+    }
+
+    /** A client keeps one of a name for each path, and sends that of the longest path first. */
+    Stream<String> all(String name) {
         return Arrays.stream(header.split(";"))
                 .map(String::strip)
                 .filter(cookie -> cookie.startsWith(name + "="))
-                .map(cookie -> cookie.substring(name.length() + 1))
-                .findFirst();
+                .map(cookie -> cookie.substring(name.length() + 1));
     }
 }

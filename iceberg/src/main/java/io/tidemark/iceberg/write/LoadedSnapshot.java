@@ -21,8 +21,12 @@ public record LoadedSnapshot(Cookies cookies) {
 
     /** It is -1 for an empty table. */
     public Optional<Long> id() {
+        // A creation is not sent the cookies of a dropped table of its name, so it cannot remove them.
+        Optional<String> table = Handle.in(cookies).map(LoadedSnapshot::tagOf);
         return received()
-                .max(Comparator.comparingLong(name -> Long.parseLong(name.group(1))))
+                .max(Comparator.comparing(
+                                (Matcher name) -> cookies.get(name.group()).equals(table))
+                        .thenComparingLong(name -> Long.parseLong(name.group(1))))
                 .map(name -> Long.parseUnsignedLong(name.group(2), 16));
     }
 
@@ -30,13 +34,18 @@ public record LoadedSnapshot(Cookies cookies) {
         String name = PREFIX + metadata.path("last-updated-ms").asLong() + "."
                 + Long.toHexString(metadata.path("current-snapshot-id").asLong(-1));
         return Stream.concat(
-                        Stream.of(name + "=1"),
+                        Stream.of(name + "=" + tagOf(Handle.of(metadata))),
                         received()
                                 .map(Matcher::group)
                                 .filter(old -> !old.equals(name))
                                 .map(old -> old + "=; Max-Age=0"))
                 .map(cookie -> cookie + "; Path=" + tablePath)
                 .toList();
+    }
+
+    /** A followed table's UUID may be any text, which a cookie cannot hold. */
+    private static String tagOf(Handle table) {
+        return Integer.toHexString(table.uuid().hashCode());
     }
 
     private Stream<Matcher> received() {

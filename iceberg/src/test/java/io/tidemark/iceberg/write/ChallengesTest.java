@@ -123,6 +123,25 @@ class ChallengesTest {
         assertThat(server.tableNames()).containsExactly("t");
     }
 
+    /** A creation and the commit of a staged one have different paths, so a client keeps a cookie from each. */
+    @Test
+    void anOlderCookieOfTheSameNameHidesNoAnswer() {
+        Client client = new Client(true);
+        assertThat(List.of(client.create(), client.drop(), client.create(), client.drop()))
+                .containsExactly(200, 204, 200, 204);
+        String older = "tidemark-create-t=" + client.cookies.get("tidemark-create-t");
+        Reply challenge = createWith(older);
+        assertThat(challenge.status()).isEqualTo(429);
+        String answer = challenge.cookies().getFirst().replaceFirst(";.*", "");
+        assertThat(createWith(older + "; " + answer).status()).isEqualTo(200);
+    }
+
+    private Reply createWith(String cookies) {
+        byte[] body = DEFINITION.getBytes(StandardCharsets.UTF_8);
+        return catalog.handle(
+                "POST", TABLES, Map.of(), Map.of("cookie", cookies), body, Caller.PRESENT, _ -> {}, new Owner(policy));
+    }
+
     private void deliverLateCopies() {
         for (int round = 0; round < 2; round++) {
             sent.forEach(copy -> assertThat(copy.get().status()).isBetween(400, 499));
