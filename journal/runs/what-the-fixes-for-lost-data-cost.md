@@ -16,5 +16,14 @@ Release 461ac376 and 877599d8 ran by turns, three times each, on 32 cores of an 
 
 The import took about 0.3 s longer, and a run's median build was slower in all three turns, by 6 to 62%. Writes did not change. We did not find which fix costs the builds that time.
 
-Each turn was to go on with `bench lookup --store-delay --servers 2`, but our limit of 110 s for a turn ended it in all three of the new code's turns, and in one of the old. So **lookups are not timed**.
-They must be slower there: [a panel on one machine no longer vouches](../bugs/a-panel-outlived-its-end.md) for a fresh read, which then asks the store.
+Each turn was to go on with lookups, but our limit of 110 s for a turn cut four of the six short. So those ran by themselves, with 065a3740 as the new code.
+
+    tidemark bench lookup --store-delay --servers 2 --rows 2000000 --warm-seconds 6 --lookup-seconds 6 --unaware-percent 0
+
+| 1,201 lookups of a key, ms | 461ac376 | 065a3740 |
+| --- | --- | --- |
+| p50 | 7.9, 5.9, 5.5 | 165, 181, 172 |
+| p99 | 69, 55, 61 | 507, 516, 491 |
+
+**That is about 25 times as long.** All nodes shared a machine, and [such a panel no longer vouches](../bugs/a-panel-outlived-its-end.md) for a fresh read, which then asks the store. This misses the budget of no request for a cached lookup.
+A cluster on several machines should be as fast as before, but we did not time one.
