@@ -674,6 +674,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 - [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
 - [A test compiled beside other tests](bugs/a-test-compiled-beside-other-tests.md)
+- [A history check lost a port while its node was down](bugs/a-history-check-lost-a-port.md)
+- [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [A test of closing passed by luck](bugs/a-test-of-closing-passed-by-luck.md)
 - [A test of even ranges failed now and then](bugs/a-test-of-even-ranges-failed-now-and-then.md)
 - [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)

@@ -1,6 +1,7 @@
 """Starts MinIO, the proxies and the nodes, and stops them."""
 
 import asyncio
+import atexit
 import contextlib
 import os
 import random
@@ -215,9 +216,13 @@ async def get(url: str) -> Json:
 def free_ports() -> Iterator[int]:
     """They lie below the ephemeral range, so no outgoing connection takes the port of a node that is down."""
     for port in range(random.randrange(10000, 19000), 20000):
-        with socket.socket() as probe:
-            try:
-                probe.bind((_LOOPBACK, port))
-            except OSError:
-                continue
+        holder = socket.socket()
+        try:
+            holder.bind((_LOOPBACK, port))
+        except OSError:
+            holder.close()
+            continue
+        # A node can now listen there, while another run's search finds it taken.
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        atexit.register(holder.close)
         yield port
