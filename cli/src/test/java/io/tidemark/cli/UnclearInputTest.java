@@ -493,6 +493,57 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "import corrected lake/corrected", "has been rewritten");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"kept", "forgotten", "linked"})
+    void aRewriteThatKeepsTheFooterIsNoticedWithNoDigest(String table) throws IOException {
+        Path file = save(
+                table + "/a",
+                "id:long",
+                new Random(1)
+                        .longs(50_000)
+                        .mapToObj(id -> "{\"id\": " + id + "}")
+                        .collect(Collectors.joining("\n")));
+        save(table + "/b", "id:long", "{\"id\": 1}");
+        if (table.equals("linked")) {
+            Files.createSymbolicLink(file, Files.move(file, site.lake.resolve("behind-a-link.parquet")));
+        }
+        String command = "import " + table + " lake/" + table;
+        shell.ok(command);
+        if (table.equals("forgotten")) {
+            shell.ok("compact " + table);
+            shell.ok("clean " + table + " --retain 0s");
+        }
+        assertThat(shell.ok(command).out()).startsWith("No new files");
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[1000]++;
+        Files.write(file, bytes);
+        shell.fails(ExitCode.INVALID, command, "rewritten");
+    }
+
+    @Test
+    void anEmptyFileThatGotRowsIsNotCalledTaken() throws IOException {
+        save("filled/a", "id:long", "{\"id\": 1}");
+        shell.ok("table create filled id:long");
+        shell.ok("scan filled -o lake/filled/b.parquet");
+        shell.ok("import filled lake/filled");
+        save("filled/b", "id:long", "{\"id\": 2}");
+        shell.fails(ExitCode.INVALID, "import filled lake/filled", "b.parquet", "rewritten");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"%s.parquet,1030", "%s/part-0.parquet,2"})
+    void chancePicksNoRowAmongManyFilesOrFolders(String name, int count) throws IOException {
+        String table = "chance" + count;
+        Path row = save(table, "id:long", "{\"id\": 1}");
+        shell.ok("import " + table + " " + row + " --key id");
+        for (int i = 0; i < count; i++) {
+            Path file = site.lake.resolve(table).resolve(name.formatted(new UUID(i, i)));
+            Files.createDirectories(file.getParent());
+            Files.copy(row, file);
+        }
+        shell.fails(ExitCode.INVALID, "import " + table + " lake/" + table, "which is later");
+    }
+
     private static Path save(String name, String columns, String rows) throws IOException {
         String table = "scratch" + scratchTables++;
         Path file = site.lake.resolve(name + ".parquet");

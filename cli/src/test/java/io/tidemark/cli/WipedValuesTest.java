@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,12 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No write makes a stored value null unless its writer said so, at any entrance, in any format and at any depth. */
@@ -206,6 +210,50 @@ class WipedValuesTest {
         String uneven = "{\"id\": 1, \"to\": [{\"code\": \"N1\"}, {\"town\": \"York\"}]}";
         commit(table, upload(table, uneven));
         commit(table, upload(table, uneven));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | [{c:1,t:1},{c:2,t:2}] | [{c:1,t:1},{t:2}]
+            true  | [{c:1,t:1},{c:1,t:2}] | [{c:1,t:3},{t:4}]
+            true  | [{c:1,t:1},{c:2,t:2}] | [{c:null,t:1},{t:2}]
+            true  | [{c:1,t:1},{t:2}]     | [{t:1},{c:1,t:2}]
+            true  | [{c:1,t:1},{t:2}]     | [{c:2,t:2},{t:1}]
+            true  | [{c:1,t:1}]           | [{c:9,t:9},{t:1}]
+            true  | [{c:1,t:1}]           | [{c:9,t:9},{t:2}]
+            true  | {a:{c:1},b:{c:2}}     | {a:{c:2},b:{}}
+            true  | [{in:[{c:1}]},{in:[{c:2}]}] | [{in:[{c:1}]},{in:[{}]}]
+            true  | [{in:[]},{in:[]}]     | [{in:[]},{}]
+            false | [{c:1,t:1},{t:2}]     | [{c:1,t:1},{t:2}]
+            false | [{c:1,t:1},{t:2}]     | [{t:2},{c:3,t:1}]
+            false | [{c:1,t:1},{t:2}]     | [{c:3,t:3},{t:4}]
+            false | [{c:1,t:1}]           | [{t:0},{c:1,t:1},{t:2}]
+            false | [{c:1,t:1}]           | [{c:1,t:2},{t:3}]
+            false | [{c:1},{c:2},{t:3}]   | [{c:1},{t:3}]
+            false | {a:{c:1},b:{t:2}}     | {b:{t:3},a:{c:2},d:{}}
+            """)
+    void oneElementDoesNotSpeakForTheOthers(boolean wipes, String before, String after) throws IOException {
+        String element = "struct<c:long,t:long,in:list<struct<c:long>>>";
+        String table = create("id:long to:" + (before.startsWith("[") ? "list<" : "map<string,") + element + ">");
+        UnaryOperator<String> row = value -> ("{id:1,to:" + value + "}\n").replaceAll("(\\w+):", "\"$1\":");
+        String early = upload(table, row.apply(after));
+        List<ThrowingCallable> writes = List.of(
+                () -> upload(table, row.apply(before) + row.apply(after)),
+                () -> commit(table, early),
+                () -> upload(table, row.apply(after).repeat(2)),
+                () -> {
+                    shell.ok("index create " + table + " id");
+                    shell.save("uneven.jsonl", row.apply(after));
+                    run("write " + table + " uneven.jsonl");
+                });
+        for (ThrowingCallable write : writes) {
+            if (wipes) {
+                assertThatThrownBy(write).hasMessageContaining("lacks the columns [to");
+            } else {
+                assertThatCode(write).doesNotThrowAnyException();
+            }
+            shell.ok("write " + table + " - --format jsonl --missing-columns null", row.apply(before));
+        }
     }
 
     private static String create(String columns) {

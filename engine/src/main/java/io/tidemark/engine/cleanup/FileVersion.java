@@ -2,6 +2,7 @@ package io.tidemark.engine.cleanup;
 
 import io.tidemark.core.Since;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.ReceiptKey;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +15,15 @@ public record FileVersion(
         int footerChecksum,
         @Nullable String digest) {
     static final int FEATURE_LEVEL = 5;
+    public static final int UNREAD_FOOTER = 0;
 
     public static FileVersion of(ParquetSource file) {
         return new FileVersion(pathOf(file.location()), file.etag(), file.size(), file.footerChecksum(), file.digest());
+    }
+
+    /** Its footer is not read, so any other ETag will leave it in doubt. */
+    public static FileVersion asListed(ObjectInfo file) {
+        return new FileVersion(pathOf(file.location()), file.etag(), file.size(), UNREAD_FOOTER, null);
     }
 
     public static long pathOf(String location) {

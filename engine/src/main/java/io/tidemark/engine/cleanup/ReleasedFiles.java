@@ -83,6 +83,14 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         }
     }
 
+    /** For taken files of which the state knows nothing, such as those with no rows. */
+    public void addVersions(TableState state, List<FileVersion> versions) {
+        if (!versions.isEmpty() && state.header().level() >= FileVersion.FEATURE_LEVEL) {
+            String list = paths.released() + node.scheduler().uniqueName() + "-versions";
+            node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions))));
+        }
+    }
+
     static String witnessFolder(TablePaths paths) {
         return Witness.folderOf("@released/" + paths.tableId());
     }

@@ -9,6 +9,7 @@ import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
@@ -42,6 +43,8 @@ public record Commit(
         implements Command {
     /** Beside other commits, reading the keys of a large file may take a second. */
     private static final int MOST_LARGE_FILES = 64;
+
+    private static final long MOST_UPSERTED_ROWS = 50_000_000;
 
     public Commit {
         Ledger.checkRequestId(requestId);
@@ -224,5 +227,12 @@ public record Commit(
                 .timeout()
                 .plusMillis(200L * (parts.size() + allFiles))
                 .plusSeconds(Math.min(allFiles, MOST_LARGE_FILES));
+    }
+
+    public static void requireFewEnoughToUpsert(List<ParquetSource> files) {
+        if (files.stream().mapToLong(ParquetSource::rows).sum() > MOST_UPSERTED_ROWS) {
+            throw ErrorCode.TOO_LARGE.error("Cannot upsert more than " + MOST_UPSERTED_ROWS
+                    + " rows from files in one commit. Commit them in several.");
+        }
     }
 }

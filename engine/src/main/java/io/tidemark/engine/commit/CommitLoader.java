@@ -3,6 +3,8 @@ package io.tidemark.engine.commit;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.cleanup.FileVersion;
+import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -125,6 +127,9 @@ final class CommitLoader {
         parts.removeIf(offer -> offer.part().data() == null && offer.part().keys() == null);
         FileParts fileParts = new FileParts(leader, store, table, upload);
         List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
+        if (imports) {
+            noteEmptyFiles(sources);
+        }
         boolean needsKeys = table.schema().keyed() && !firstImport;
         parts.addAll(needsKeys ? fileParts.withKeys(sources, nullsMayBeFillers()) : fileParts.withoutKeys(sources));
         scheduler.await(stored);
@@ -172,6 +177,18 @@ final class CommitLoader {
                 .<CompletableFuture<?>>map(
                         location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))
                 .toList();
+    }
+
+    /** The state keeps no file with no rows, and its path is used up all the same. */
+    private void noteEmptyFiles(List<ParquetSource> sources) {
+        TableState state = leader.term().state();
+        new ReleasedFiles(node, state.paths())
+                .addVersions(
+                        state,
+                        sources.stream()
+                                .filter(file -> file.rows() == 0 && file.outsideStore())
+                                .map(FileVersion::of)
+                                .toList());
     }
 
     private void keepEntries(Slice slice, byte[] bytes) {

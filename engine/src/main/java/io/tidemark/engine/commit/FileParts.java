@@ -53,7 +53,6 @@ final class FileParts {
     private static final int PARALLEL_FOOTERS_BESIDE_WORKERS = 32;
 
     private static final int PARALLEL_KEY_READS = 8;
-    private static final long MAX_KEYS = 50_000_000;
 
     private final Leadership leader;
     private final Storage node;
@@ -92,10 +91,7 @@ final class FileParts {
 
     /** @param nullsMayBeFillers whether a field with nothing but nulls counts as left out */
     List<OfferedPart> withKeys(List<ParquetSource> sources, boolean nullsMayBeFillers) {
-        if (sources.stream().mapToLong(ParquetSource::rows).sum() > MAX_KEYS) {
-            throw ErrorCode.TOO_LARGE.error(
-                    "Cannot upsert more than " + MAX_KEYS + " rows from files in one commit. Commit them in several.");
-        }
+        Commit.requireFewEnoughToUpsert(sources);
         return node.scheduler().map(sources, PARALLEL_KEY_READS, source -> offer(source, nullsMayBeFillers));
     }
 

@@ -21,10 +21,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -41,8 +43,12 @@ import org.roaringbitmap.RoaringBitmap;
  * value that it meets in such a field is one that the commit would wipe. Keys are known by 64 bits of their digests.
  */
 final class OpenFields {
-    static final int BYTES_PER_ROW = 24;
+    static final int BYTES_PER_ROW = 32;
     private static final int ROWS_PER_FETCH = 16_384;
+    private static final int ROWS_PER_COMPARISON = 1024;
+
+    /** A row that the commit replaces, with its key's place and the fields in which it must lose no value. */
+    private record Replaced(int key, Set<Integer> fields, List<@Nullable Object> values) {}
 
     private final Storage node;
     private final TableHeader table;
@@ -56,6 +62,10 @@ final class OpenFields {
 
     private final Map<Set<Integer>, Set<Integer>> withInnerFields = new HashMap<>();
     private final Set<Integer> openInAnyKey = new HashSet<>();
+    /** The fields inside lists and maps. A row that leaves one out may still have it in other elements. */
+    private final Set<Integer> ofElements;
+    /** By a key's place, the row that stays: its position in the high half, and its part's place in the low. */
+    private final long[] lastRows;
 
     /** Throws {@code invalid} if a row of the parts wipes a value of an earlier one. */
     OpenFields(Storage node, TableHeader table, List<OfferedPart> parts) {
@@ -70,6 +80,8 @@ final class OpenFields {
                 .toList();
         this.hashes = new long[Math.toIntExact(sparseRows(table, parts))];
         this.digests = new long[hashes.length];
+        this.lastRows = new long[hashes.length];
+        this.ofElements = columns.stream().flatMap(OpenFields::idsInElements).collect(Collectors.toSet());
         this.open = new ArrayList<>(Collections.nCopies(hashes.length, null));
         int[] count = {0};
         sparse(table, parts)
@@ -79,7 +91,9 @@ final class OpenFields {
                 }));
         Arrays.sort(hashes);
         Arrays.sort(digests);
-        parts.reversed().forEach(this::goBackOver);
+        for (int part = parts.size() - 1; part >= 0; part--) {
+            goBackOver(part);
+        }
         open.stream().filter(Objects::nonNull).distinct().forEach(openInAnyKey::addAll);
     }
 
@@ -116,7 +130,7 @@ final class OpenFields {
         KeyEncoder encoder = new KeyEncoder(key);
         sparseFiles(table, parts)
                 .forEach(file -> node.parquet().open(file).rows(key).forEachRemaining(values -> {
-                    if (!openIn(encoder.encode(values)).isEmpty()) {
+                    if (!openAt(placeOf(encoder.encode(values))).isEmpty()) {
                         keys.accept(values);
                     }
                 }));
@@ -124,12 +138,24 @@ final class OpenFields {
 
     boolean areAllLeftOutBy(OfferedPart offer) {
         return !(offer.part().data() instanceof ParquetSource file)
-                || withInnerFields(offer.omissions().ofEachOf(file.rows())).containsAll(openInAnyKey);
+                || nullFor(offer.omissions().ofEachOf(file.rows())).containsAll(openInAnyKey);
     }
 
-    /** @param values of a row that the commit replaces, in these columns */
-    void requireNoneIn(byte[] key, List<Column> read, Object[] values) {
-        requireNoneIn(openIn(key), read, values);
+    /** @param rows that the commit replaces, in these columns, which begin with the key's */
+    void requireNoneIn(List<Column> read, Iterator<Object[]> rows) {
+        List<Column> keyColumns = table.schema().keyColumns();
+        KeyEncoder encoder = new KeyEncoder(keyColumns);
+        List<Replaced> batch = new ArrayList<>();
+        while (rows.hasNext()) {
+            Object[] row = rows.next();
+            int key = placeOf(encoder.encode(Arrays.copyOf(row, keyColumns.size())));
+            batch.add(new Replaced(key, openAt(key), Arrays.asList(row)));
+            if (batch.size() == ROWS_PER_COMPARISON || ofElements.isEmpty()) {
+                requireNoneLost(read, batch);
+                batch.clear();
+            }
+        }
+        requireNoneLost(read, batch);
     }
 
     /** @param dead the positions of its rows that are not replaced, since they are gone. It is asked only if a key matches. */
@@ -142,17 +168,20 @@ final class OpenFields {
         }
     }
 
-    private void goBackOver(OfferedPart offer) {
+    private void goBackOver(int part) {
+        OfferedPart offer = parts.get(part);
         long[] matches = matchesIn(offer.part());
         boolean sparse = isSparse(table, offer);
         List<Set<Integer>> stated = new ArrayList<>(Collections.nCopies(matches.length, Set.of()));
         for (int i = matches.length - 1; i >= 0; i--) {
             int key = (int) matches[i];
-            Set<Integer> leftOut = sparse ? withInnerFields(offer.omissions().of(positionOf(matches[i]))) : Set.of();
+            Set<Integer> omitted = sparse ? offer.omissions().of(positionOf(matches[i])) : Set.of();
+            Set<Integer> leftOut = withInnerFields(omitted);
             Set<Integer> later = open.get(key);
             if (later == null) {
                 open.set(key, leftOut);
-            } else if (!leftOut.containsAll(later)) {
+                lastRows[key] = (long) positionOf(matches[i]) << Integer.SIZE | part;
+            } else if (!nullFor(omitted).containsAll(later)) {
                 stated.set(i, later);
                 open.set(
                         key,
@@ -179,38 +208,59 @@ final class OpenFields {
                                     Arrays.stream(asked)
                                             .map(i -> positionOf(matches[i]))
                                             .toArray());
-            for (int i = 0; i < asked.length; i++) {
-                requireNoneIn(fields.apply(asked[i]), columns, rows.get(i));
+            requireNoneLost(
+                    columns,
+                    IntStream.range(0, asked.length)
+                            .mapToObj(i -> new Replaced(
+                                    (int) matches[asked[i]], fields.apply(asked[i]), Arrays.asList(rows.get(i))))
+                            .toList());
+        }
+    }
+
+    /** Only a value inside a list or map costs a read of the row that replaces it. */
+    private void requireNoneLost(List<Column> read, List<Replaced> rows) {
+        Object[] nulls = new Object[read.size()];
+        Map<Integer, List<Replaced>> doubtedByPart = new TreeMap<>();
+        for (Replaced row : rows) {
+            List<Column> filled = lost(read, row, nulls);
+            if (filled.stream().anyMatch(field -> ofElements.contains(field.id()))) {
+                doubtedByPart
+                        .computeIfAbsent((int) lastRows[row.key], _ -> new ArrayList<>())
+                        .add(row);
+            } else {
+                refuseAny(filled);
             }
         }
+        doubtedByPart.forEach((part, doubted) -> {
+            int[] positions = doubted.stream()
+                    .mapToInt(row -> positionOf(lastRows[row.key]))
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            List<Object[]> newer = node.parquet()
+                    .fetch(Objects.requireNonNull(parts.get(part).part().data()), read, positions);
+            doubted.forEach(row -> refuseAny(
+                    lost(read, row, newer.get(Arrays.binarySearch(positions, positionOf(lastRows[row.key]))))));
+        });
     }
 
-    private void requireNoneIn(Set<Integer> fields, List<Column> read, Object[] values) {
-        List<Column> lost = IntStream.range(0, read.size())
+    private static List<Column> lost(List<Column> read, Replaced row, Object[] newer) {
+        return IntStream.range(0, read.size())
                 .boxed()
-                .flatMap(i -> filled(fields, read.get(i), read.get(i).name(), values[i]))
+                .flatMap(i -> new LostValues(row.fields).of(read.get(i), row.values.get(i), newer[i]))
                 .distinct()
                 .toList();
-        if (!lost.isEmpty()) {
-            throw InputRules.refuseMissing(
-                    table.name(), lost, "and one of those has values there, which would be lost");
-        }
     }
 
-    /** Those of the fields that have a value in this one, each named by its path. */
-    private static Stream<Column> filled(Set<Integer> fields, Column field, String path, @Nullable Object value) {
-        if (value == null || fields.contains(field.id())) {
-            return value == null ? Stream.empty() : Stream.of(new Column(field.id(), path, field.type(), false));
+    private void refuseAny(List<Column> lost) {
+        if (!lost.isEmpty()) {
+            boolean inElements = lost.stream().anyMatch(field -> ofElements.contains(field.id()));
+            throw InputRules.refuseMissing(
+                    table.name(),
+                    lost,
+                    "and one of those has values there, which would be lost"
+                            + (inElements ? " unless every element of the list or map names them" : ""));
         }
-        return Types.children(field.type()).stream().flatMap(child -> {
-            Stream<?> inner = switch (field.type()) {
-                case Type.ListOf _ -> ((List<?>) value).stream();
-                case Type.MapOf map ->
-                    (child.equals(map.key()) ? ((Map<?, ?>) value).keySet() : ((Map<?, ?>) value).values()).stream();
-                default -> Stream.ofNullable(((Map<?, ?>) value).get(child.name()));
-            };
-            return inner.flatMap(one -> filled(fields, child, path + "." + child.name(), one));
-        });
     }
 
     /** The part's rows that have one of the keys, in order: each is its position in the high half, and its key's place in the low. */
@@ -253,9 +303,19 @@ final class OpenFields {
         }
     }
 
-    private Set<Integer> openIn(byte[] key) {
-        return openAt(
-                Arrays.binarySearch(digests, KeyDigest.of(key, 0, key.length).high()));
+    private int placeOf(byte[] key) {
+        return Arrays.binarySearch(digests, KeyDigest.of(key, 0, key.length).high());
+    }
+
+    /** The fields that are surely null in a row that has left these out. */
+    private Set<Integer> nullFor(Set<Integer> omitted) {
+        return withInnerFields(
+                omitted.stream().filter(field -> !ofElements.contains(field)).collect(Collectors.toSet()));
+    }
+
+    private static Stream<Integer> idsInElements(Column field) {
+        return Types.children(field.type()).stream()
+                .flatMap(child -> field.type() instanceof Type.Struct ? idsInElements(child) : idsIn(child));
     }
 
     private Set<Integer> openAt(int key) {

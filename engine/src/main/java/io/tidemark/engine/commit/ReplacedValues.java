@@ -157,9 +157,8 @@ public record ReplacedValues(TableState table, TableReader reader) {
                 ReadOptions.LATEST.withColumns(read.stream().map(Column::name).toList());
         Condition replaced =
                 new Condition.Encoded(keys.stream().map(KeyRange::exactly).toList());
-        KeyEncoder encoder = new KeyEncoder(key);
         try (Answer rows = reader.lookup(index.name(), _ -> replaced, options)) {
-            rows.forEachRemaining(row -> open.requireNoneIn(encoder.encode(Arrays.copyOf(row, key.size())), read, row));
+            open.requireNoneIn(read, rows);
         }
     }
 

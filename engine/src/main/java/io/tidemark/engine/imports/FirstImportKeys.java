@@ -10,18 +10,13 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Values;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -46,9 +41,6 @@ public final class FirstImportKeys {
         }
     }
 
-    private static final Pattern RANDOM_NAME =
-            Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}[^/]*$");
-
     private record Row(int file, int position) {}
 
     private final Storage context;
@@ -70,60 +62,16 @@ public final class FirstImportKeys {
 
     /** @param deleted takes a file's place in the list and a row's position */
     public Optional<Duplicate> firstDuplicate(BiPredicate<Integer, Integer> deleted) {
-        return withDigests(digests -> search(digests, deleted));
-    }
 
-    private Optional<Duplicate> withDigests(Function<List<long[]>, Optional<Duplicate>> search) {
         try {
             return HeapGate.during(
                     context.scheduler(),
                     (KeyDigest.BYTES + Long.BYTES) * rows(),
                     "the record keys of the import",
-                    () -> search.apply(context.scheduler().map(files, PARALLEL_READS, this::digestsOf)));
+                    () -> search(context.scheduler().map(files, PARALLEL_READS, this::digestsOf), deleted));
         } catch (DamagedObjectException unreadable) {
             throw ErrorCode.INVALID.error(unreadable.getMessage(), unreadable);
         }
-    }
-
-    /** Refuses files of one folder that share a key if their names are random, since chance would pick the row that stays. */
-    static void requireAnOrder(Storage context, Schema schema, List<ParquetSource> files) {
-        files.stream()
-                .filter(file -> RANDOM_NAME.matcher(file.location()).find())
-                .collect(Collectors.groupingBy(
-                        file -> file.location().substring(0, file.location().lastIndexOf('/')),
-                        TreeMap::new,
-                        Collectors.toList()))
-                .values()
-                .stream()
-                .map(neighbours -> new FirstImportKeys(context, schema, neighbours))
-                .filter(keys -> keys.files.size() > 1 && keys.areQuickToCheck())
-                .flatMap(keys -> keys.withDigests(keys::searchAcrossFiles).stream())
-                .findFirst()
-                .ifPresent(duplicate -> {
-                    throw duplicate.refuse(
-                            "Their names do not say which is later. Import the older one by itself first,"
-                                    + " or give --upsert to go by their paths all the same.");
-                });
-    }
-
-    /** Only the first row of each key in a file takes part. */
-    private Optional<Duplicate> searchAcrossFiles(List<long[]> digests) {
-        List<BitSet> repeats = new ArrayList<>();
-        for (long[] ofFile : digests) {
-            long[] sorted = IntStream.range(0, ofFile.length / 2)
-                    .mapToLong(row -> ofFile[2 * row])
-                    .sorted()
-                    .toArray();
-            BitSet seen = new BitSet();
-            BitSet repeated = new BitSet();
-            for (int row = 0; row < sorted.length; row++) {
-                int place = Arrays.binarySearch(sorted, ofFile[2 * row]);
-                repeated.set(row, seen.get(place));
-                seen.set(place);
-            }
-            repeats.add(repeated);
-        }
-        return search(digests, (file, row) -> repeats.get(file).get(row));
     }
 
     private long rows() {
@@ -170,7 +118,8 @@ public final class FirstImportKeys {
                 if (suspects.contains(ofFile[2 * position]) && !deleted.test(file, position)) {
                     KeyDigest digest = new KeyDigest(ofFile[2 * position], ofFile[2 * position + 1]);
                     if (seen.putIfAbsent(digest, new Row(file, position)) instanceof Row first) {
-                        return Optional.of(describe(first, files.get(file)));
+                        return Optional.of(
+                                describe(context, key, files.get(first.file), first.position, files.get(file)));
                     }
                 }
             }
@@ -178,10 +127,10 @@ public final class FirstImportKeys {
         return Optional.empty();
     }
 
-    private Duplicate describe(Row first, ParquetSource other) {
-        ParquetSource file = files.get(first.file);
+    static Duplicate describe(
+            Storage context, List<Column> key, ParquetSource file, int position, ParquetSource other) {
         Object[] values =
-                context.parquet().fetch(file, key, new int[] {first.position}).getFirst();
+                context.parquet().fetch(file, key, new int[] {position}).getFirst();
         String text = IntStream.range(0, values.length)
                 .mapToObj(i -> Values.abbreviate(Values.text(key.get(i).type(), values[i])))
                 .collect(Collectors.joining(", ", "(", ")"));

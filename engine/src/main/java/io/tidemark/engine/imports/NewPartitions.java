@@ -43,7 +43,7 @@ import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,12 +111,19 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         TableState table = server.table(name);
         // A link that is passed over as taken must not stand for other values than its file gave.
-        List<String> fresh = new TakenFiles(context, table, () -> server.table(name))
-                .untaken(context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
+        List<String> real =
+                context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
                         .distinct()
-                        .toList());
-        listed.keySet().retainAll(new HashSet<>(files));
-        fresh.forEach(listed::remove);
+                        .toList();
+        List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
+        Set<String> taken = new LinkedHashSet<>(real);
+        fresh.forEach(taken::remove);
+        listed.keySet().retainAll(taken);
+        List<String> behindLinks =
+                taken.stream().filter(file -> !listed.containsKey(file)).toList();
+        context.scheduler()
+                .map(behindLinks, PARALLEL_READS, context.store()::stat)
+                .forEach(file -> file.ifPresent(found -> listed.put(found.location(), found)));
         new RewrittenFiles(context, table).requireNoneAmong(listed);
         PathLevels.checkBelow(Locations.asFolder(location), table.schema(), fresh);
         return fresh;
@@ -241,7 +248,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 new SharedInspection(context, server.board(), table.id(), table.schema()).inspect(offers, parallelism);
         new ReplacedValues(table, server.reader(table)).requireNoneLostByAddedFiles(sources);
         if (commit.imports() && !first && !commit.upsert() && table.schema().keyed()) {
-            FirstImportKeys.requireAnOrder(context, table.schema(), sources);
+            new RandomNames(context, table.schema()).requireNoSharedKey(sources);
         }
         FirstImportKeys keys = new FirstImportKeys(context, table.schema(), sources);
         boolean checked = unread == KeyCheck.SKIPPED && keys.areQuickToCheck();

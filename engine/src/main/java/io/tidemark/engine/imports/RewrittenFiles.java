@@ -1,11 +1,13 @@
 package io.tidemark.engine.imports;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.identity.ContentDigest;
+import io.tidemark.format.parquet.identity.Examination.Likeness;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
@@ -47,26 +49,47 @@ record RewrittenFiles(Storage node, TableState table) {
         if (doubted.size() > others.size()) {
             new ReleasedFiles(node, table.paths()).versions().forEach(compare);
         }
+        // An earlier release kept nothing of the files that it forgot. A change from now on will show.
+        new ReleasedFiles(node, table.paths())
+                .addVersions(
+                        table,
+                        doubted.values().stream()
+                                .map(FileVersion::asListed)
+                                .filter(version -> !others.containsKey(version.path()))
+                                .toList());
         node.scheduler().map(List.copyOf(others.values()), PARALLEL_READS, then -> {
             ObjectInfo now = Objects.requireNonNull(doubted.get(then.path()));
-            if (now.size() != then.size() || !hasContentOf(then, now)) {
-                throw ErrorCode.INVALID.error(
-                        "Cannot import " + now.location() + ": it has been rewritten since table '"
-                                + table.name()
-                                + "' took it, and a path is taken only once. To add its rows, give it a new name."
-                                + " If the table still reads the earlier file, put that back or run `tidemark repair`.");
+            Likeness likeness = now.size() == then.size() ? compare(then, now) : Likeness.OTHER;
+            if (likeness != Likeness.SAME) {
+                throw refusal(now, likeness);
             }
             return then;
         });
     }
 
-    /** A copy or a restore changes the ETag alone. With no digest, only the footer can tell. */
-    private boolean hasContentOf(FileVersion then, ObjectInfo now) {
-        return then.digest() instanceof String digest
-                ? digest.equals(ContentDigest.of(node.store(), now, _ -> {}))
-                : then.footerChecksum()
-                        == node.parquet()
+    private TidemarkException refusal(ObjectInfo file, Likeness likeness) {
+        boolean proved = likeness == Likeness.OTHER;
+        return ErrorCode.INVALID.error("Cannot import " + file.location() + ": it has been "
+                + (proved ? "rewritten" : "rewritten, copied or touched") + " since table '" + table.name()
+                + "' took it, and a path is taken only once. To add its rows, give it a new name."
+                + " If the table still reads the earlier file, put that back or run `tidemark repair`."
+                + (proved ? "" : " If it does not, and the rows are the same, move the file out of the folder."));
+    }
+
+    /** A copy or a restore changes the ETag alone. An equal footer proves nothing, since a corrected value can leave it so. */
+    private Likeness compare(FileVersion then, ObjectInfo now) {
+        if (then.digest() instanceof String digest) {
+            return digest.equals(ContentDigest.of(node.store(), now, _ -> {})) ? Likeness.SAME : Likeness.OTHER;
+        }
+        if (then.footerChecksum() != FileVersion.UNREAD_FOOTER
+                && then.footerChecksum()
+                        != node.parquet()
                                 .inspectUnchecked(now.location(), _ -> Binding.BY_NAME)
-                                .footerChecksum();
+                                .footerChecksum()) {
+            return Likeness.OTHER;
+        }
+        return then.etag() instanceof String etag && ContentDigest.givesEtag(node.store(), now, etag)
+                ? Likeness.SAME
+                : Likeness.UNPROVEN;
     }
 }

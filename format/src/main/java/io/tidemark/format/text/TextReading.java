@@ -44,9 +44,8 @@ final class TextReading {
         }
     }
 
-    /** Elements have no identity, so a row has mentioned a field in a list or map if any of them names it. */
+    /** A row has left out a field in a list or map if any of its elements has. */
     void endRow() {
-        leftOutInRow.andNot(namedInRow);
         Omissions omissions = rules.omissions();
         if (omissions != null) {
             omissions.addRow(leftOutInRow);

@@ -6,6 +6,7 @@ import io.tidemark.store.Slice;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Tells a file's bytes from any others: the first half of their SHA-256, in hex. */
@@ -40,6 +41,15 @@ public final class ContentDigest {
             alsoTo.accept(bytes);
         }
         return finish(digest);
+    }
+
+    /** Whether the object's bytes are proved to be those that S3 gave this ETag. */
+    public static boolean givesEtag(ObjectStore store, ObjectInfo object, String etag) {
+        List<EtagRecipe> recipes = EtagRecipe.guess(etag, object.size());
+        if (!recipes.isEmpty()) {
+            of(store, object, bytes -> recipes.forEach(recipe -> recipe.update(bytes)));
+        }
+        return recipes.stream().anyMatch(EtagRecipe::matches);
     }
 
     static MessageDigest algorithm(String name) {

@@ -1,0 +1,182 @@
+package io.tidemark.engine.commit;
+
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a stored value with the one that replaces it, and finds what the newer one wipes by leaving fields out. Some
+ * elements of a list may name a field that others lack. They have no identity, so each is held against its likeliest successor.
+ *
+ * @param open the ids of the fields that the newer row, or any of its elements, left out
+ */
+record LostValues(Set<Integer> open) {
+    /** The fields of a column that lose a value, each named by its path. */
+    Stream<Column> of(Column column, @Nullable Object old, @Nullable Object now) {
+        return Stream.concat(
+                emptied(column, old, now), in(column, column.name(), Values.comparable(old), Values.comparable(now)));
+    }
+
+    private Stream<Column> in(Column field, String path, @Nullable Object old, @Nullable Object now) {
+        if (old == null || OpenFields.idsIn(field).noneMatch(open::contains)) {
+            return Stream.empty();
+        }
+        if (now == null) {
+            return open.contains(field.id())
+                    ? Stream.of(new Column(field.id(), path, field.type(), false))
+                    : Stream.empty();
+        }
+        return switch (field.type()) {
+            case Type.ListOf list -> inList(list.element(), pathOf(path, list.element()), (List<?>) old, (List<?>) now);
+            case Type.MapOf map -> inMap(map, path, (Map<?, ?>) old, (Map<?, ?>) now);
+            default ->
+                Types.children(field.type()).stream()
+                        .flatMap(child -> in(
+                                child,
+                                pathOf(path, child),
+                                ((Map<?, ?>) old).get(child.name()),
+                                ((Map<?, ?>) now).get(child.name())));
+        };
+    }
+
+    /** The open fields that have a value in the older one, and in no element of the newer. */
+    private Stream<Column> emptied(Column field, @Nullable Object old, @Nullable Object now) {
+        return where(
+                field,
+                field.name(),
+                Stream.ofNullable(old).toList(),
+                Stream.ofNullable(now).toList(),
+                (_, kept) -> kept.isEmpty());
+    }
+
+    private Stream<Column> inMap(Type.MapOf map, String path, Map<?, ?> old, Map<?, ?> now) {
+        return Stream.concat(
+                inList(map.key(), pathOf(path, map.key()), old.keySet(), now.keySet()),
+                old.keySet().stream()
+                        .flatMap(key -> now.get(key) == null
+                                ? Stream.empty()
+                                : in(map.value(), pathOf(path, map.value()), old.get(key), now.get(key))));
+    }
+
+    /** Pairs equal elements, then those that differ only in open fields, and then the rest in order if they are as many. */
+    private Stream<Column> inList(Column element, String path, Collection<?> old, Collection<?> now) {
+        List<Object> gone = present(old.stream());
+        List<Object> come = present(now.stream());
+        Set<Column> lost = new LinkedHashSet<>();
+        BiConsumer<Object, Object> compare =
+                (before, after) -> in(element, path, before, after).forEach(lost::add);
+        pair(gone, come, value -> value, (_, _) -> {});
+        pair(gone, come, value -> stated(element, value), compare);
+        if (gone.size() == come.size()) {
+            pair(gone, come, _ -> true, compare);
+        }
+        return Stream.concat(lost.stream(), unpaired(element, path, gone, come));
+    }
+
+    /** Any of the newer elements may stand for any older one, so a value must live on if one of them lacks its field. */
+    private Stream<Column> unpaired(Column element, String path, List<Object> gone, List<Object> come) {
+        return new LostValues(lackedBy(element, come).filter(open::contains).collect(Collectors.toSet()))
+                .where(element, path, gone, come, (before, kept) -> !new HashSet<>(kept).containsAll(before));
+    }
+
+    private static Stream<Integer> lackedBy(Column field, List<Object> values) {
+        return Types.children(field.type()).stream().flatMap(child -> {
+            List<Object> inner = inside(field, child, values);
+            boolean lacked = field.type() instanceof Type.Struct && inner.size() < values.size();
+            return Stream.concat(lacked ? Stream.of(child.id()) : Stream.empty(), lackedBy(child, inner));
+        });
+    }
+
+    /** Takes the pairs that look alike out of both lists. */
+    private static void pair(
+            List<Object> gone, List<Object> come, UnaryOperator<Object> look, BiConsumer<Object, Object> pairs) {
+        Map<Object, Deque<Integer>> places = IntStream.range(0, come.size())
+                .boxed()
+                .collect(Collectors.groupingBy(i -> look.apply(come.get(i)), Collectors.toCollection(ArrayDeque::new)));
+        BitSet paired = new BitSet();
+        List<Object> single = new ArrayList<>();
+        for (Object before : gone) {
+            Deque<Integer> alike = places.get(look.apply(before));
+            if (alike != null && alike.poll() instanceof Integer place) {
+                paired.set(place);
+                pairs.accept(before, come.get(place));
+            } else {
+                single.add(before);
+            }
+        }
+        List<Object> fresh = IntStream.range(0, come.size())
+                .filter(i -> !paired.get(i))
+                .mapToObj(come::get)
+                .toList();
+        gone.clear();
+        gone.addAll(single);
+        come.clear();
+        come.addAll(fresh);
+    }
+
+    /** What a value has outside the open fields. */
+    private Object stated(Column field, Object value) {
+        return !field.type().nested()
+                ? value
+                : Types.children(field.type()).stream()
+                        .filter(child -> !open.contains(child.id()))
+                        .map(child -> inside(field, child, List.of(value)).stream()
+                                .map(inner -> stated(child, inner))
+                                .toList())
+                        .toList();
+    }
+
+    /** @param loses is given all the older and newer values of an open field */
+    private Stream<Column> where(
+            Column field,
+            String path,
+            List<Object> old,
+            List<Object> now,
+            BiPredicate<List<Object>, List<Object>> loses) {
+        if (old.isEmpty()) {
+            return Stream.empty();
+        }
+        if (open.contains(field.id()) && loses.test(old, now)) {
+            return Stream.of(new Column(field.id(), path, field.type(), false));
+        }
+        return Types.children(field.type()).stream()
+                .flatMap(child ->
+                        where(child, pathOf(path, child), inside(field, child, old), inside(field, child, now), loses));
+    }
+
+    private static List<Object> inside(Column field, Column child, List<Object> values) {
+        return present(values.stream().flatMap(value -> switch (field.type()) {
+            case Type.ListOf _ -> ((List<?>) value).stream();
+            case Type.MapOf map ->
+                (child.equals(map.key()) ? ((Map<?, ?>) value).keySet() : ((Map<?, ?>) value).values()).stream();
+            default -> Stream.ofNullable(((Map<?, ?>) value).get(child.name()));
+        }));
+    }
+
+    private static List<Object> present(Stream<?> values) {
+        return values.filter(Objects::nonNull).collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static String pathOf(String parent, Column child) {
+        return parent + "." + child.name();
+    }
+}
