@@ -14,6 +14,7 @@ The place could not go into the era's record or its arrival: an earlier release 
 
 **What is left.** Suppose that the store goes back in its place, by a snapshot or by its objects' versions, and that no server remembers it. Every byte and time is then what a plain restart would find. Skipping instants at each such start would do for instants. But a time after the last event must be answered after a restart and must expire after a setback, so no rule serves both. That is `assumptions/01 --versions`, and it still takes `tidemark restored`.
 A snapshot from the servers' last run has the canary that they remember. Its logs only end early, as after the loss of their newest slots and witnesses, which must be `damaged`. So it is too, until that command is run.
+[A later fix](a-store-went-back-to-its-canary.md) ended most of both cases.
 The mark of a replica was not tested, since that needs real replication.
 
 **Cost.** Up to seven more requests at a server's start.

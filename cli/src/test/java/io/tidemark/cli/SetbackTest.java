@@ -15,6 +15,7 @@ import io.tidemark.timeline.log.Timeline;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
@@ -135,16 +136,10 @@ class SetbackTest {
         assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
     }
 
-    /** Hard links stand for it, since both keep each file's inode and birth. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSnapshotOfTheDiskIsNoticedByAServersMemoryOrByItsPlace(boolean elsewhere) throws IOException {
-        Path snapshot = folder.resolve("snapshot");
-        for (Path object : Site.objects(store, "")) {
-            Path link = snapshot.resolve(store.relativize(object));
-            Files.createDirectories(link.getParent());
-            Files.createLink(link, object);
-        }
+        Path snapshot = snapshot();
         try (Site site = start()) {
             site.write("t", 3);
             lost = latest(site);
@@ -159,6 +154,69 @@ class SetbackTest {
 
         try (Site site = start()) {
             site.write("t", 4);
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+        }
+    }
+
+    @Test
+    void soIsOneThatWasTakenWhileTheServerRan() throws IOException {
+        Path snapshot;
+        try (Site site = start()) {
+            snapshot = snapshot();
+            site.write("t", 3);
+            lost = latest(site);
+        }
+        Files.move(store, folder.resolve("discarded"));
+        Files.move(snapshot, store);
+
+        try (Site site = start()) {
+            site.write("t", 4);
+            site.shell.fails(5, "scan t --at " + lost, "was restored");
+        }
+    }
+
+    /** Hard links stand for it, since both keep each file's inode and birth. */
+    private Path snapshot() throws IOException {
+        while (true) {
+            Path snapshot = Files.createTempDirectory(folder, "snapshot");
+            try {
+                List<Path> objects = Site.objects(store, "");
+                for (Path object : objects) {
+                    Path link = snapshot.resolve(store.relativize(object));
+                    Files.createDirectories(link.getParent());
+                    Files.createLink(link, object);
+                }
+                if (objects.equals(Site.objects(store, ""))) {
+                    return snapshot;
+                }
+            } catch (NoSuchFileException changed) {
+                // A snapshot is of one moment.
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlierRestoreExcusesNoLostWitness(boolean declared) throws IOException {
+        sync(folder.resolve("backup"), store, "");
+        if (declared) {
+            new Shell(folder, Map.of()).ok("restored " + store);
+        }
+        try (Site site = start()) {
+            site.write("t", 3);
+            lost = latest(site);
+        }
+        sync(folder.resolve("backup"), store, "log");
+        deleteObjects(store.resolve("witness"));
+        deleteObjects(folder.resolve("node"));
+
+        try (Site site = start()) {
+            site.shell.fails(1, "scan t", "tidemark restored");
+        }
+        new Shell(folder, Map.of()).ok("restored " + store);
+        try (Site site = start()) {
+            site.write("t", 4);
+            assertThat(site.ids("scan t")).containsExactlyInAnyOrder(1L, 4L);
             site.shell.fails(5, "scan t --at " + lost, "was restored");
         }
     }

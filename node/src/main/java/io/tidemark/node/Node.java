@@ -56,6 +56,7 @@ import io.tidemark.store.wrapper.NearStore;
 import io.tidemark.timeline.log.FolderSlotNotes;
 import io.tidemark.timeline.log.LogMemory;
 import io.tidemark.timeline.log.SlotNotes;
+import io.tidemark.timeline.state.TableState;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +81,9 @@ public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     /** One table that is slow to load must not keep the server from all the others. */
     private static final Duration LONGEST_TABLE_LOAD = Duration.ofSeconds(30);
+
+    private static final Duration CANARY_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration LONGEST_LEAVING = Duration.ofSeconds(2);
 
     /** What to stop, the last started first. */
     private final Deque<Runnable> stops = new ArrayDeque<>();
@@ -238,15 +242,17 @@ public final class Node implements AutoCloseable {
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
             Path notesDir = options.notesDir();
+            Eras eras = new Eras(cluster, scheduler);
             Supplier<Era> joining = () -> notesDir instanceof Path dir
-                    ? new Eras(cluster, scheduler).join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
-                    : new Eras(cluster, scheduler).join();
+                    ? eras.join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
+                    : eras.join();
             Era era = storeWait.retrying(joining, joining);
             if (era.firstInstant() > 0) {
                 storeWait.until(heartbeats::allowSkips);
             }
             SlotNotes notes = notesDir == null ? SlotNotes.NONE : new FolderSlotNotes(notesDir, era, scheduler);
             Server server = new Server(context, url, imports, roster, new LogMemory(era.firstInstant(), notes));
+            stops.push(() -> scheduler.awaitDone(scheduler.start(eras::leave), LONGEST_LEAVING));
             stops.push(server::close);
             // Until then requests get a quick 503, so that clients use another server and do not wait for this one.
             CompletableFuture<?> loading = scheduler.start(server::openTables);
@@ -265,6 +271,14 @@ public final class Node implements AutoCloseable {
             Lifetime serving = new Lifetime(scheduler);
             stops.push(serving::end);
             StaleProofs.sweepDuring(serving, cluster, scheduler);
+            scheduler.after(
+                    CANARY_INTERVAL,
+                    () -> serving.repeat(
+                            "Renewing the store's canary",
+                            CANARY_INTERVAL,
+                            () -> eras.keepUpWith(server.knownTables().stream()
+                                    .mapToLong(TableState::instant)
+                                    .sum())));
             scheduler.after(
                     Duration.ofMinutes(10),
                     () -> serving.repeat(

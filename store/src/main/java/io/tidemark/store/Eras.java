@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * DIR/known-canary          = utf8(hex(the store's claim) "\n" canary "\n" firstInstant)     on a server's own disk
  * </pre>
  *
- * Each start of a server replaces both. So even a restore that copies only what differs must put the backup's canary back.
+ * A server replaces both as it starts and stops, and while tables change. So even a restore that copies only what differs must put
+ * the backup's canary back. A versioned bucket keeps no old canary, so it cannot go back to one.
  * A replica or a snapshot keeps the canary's arrival. It shows by the signs of its place, or to a server that knows a later canary.
  */
 public final class Eras {
@@ -63,6 +66,13 @@ public final class Eras {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final NumberedRecords<Entry> records;
+    private volatile Consumer<String> keepNote = note -> {};
+    /** The newest canary that this server has seen, as in its note. */
+    private volatile String known = "";
+
+    private volatile boolean oldVersionsPileUp;
+    private long progressAtLastLook;
+    private long progressBeforeCanary;
 
     public Eras(ObjectStore store, Scheduler scheduler) {
         this.store = store;
@@ -72,7 +82,9 @@ public final class Eras {
 
     /** For a server that starts. It begins an era if the store was restored or copied since the last one started. */
     public Era join() {
-        return settle(Evidence.NONE, () -> false);
+        Era era = settle(Evidence.NONE, () -> false);
+        tryToRemember();
+        return era;
     }
 
     /**
@@ -86,19 +98,57 @@ public final class Eras {
         String cluster = HexFormat.of().formatHex(store.get(LayoutDescriptor.CLAIM)) + "\n";
         boolean wentBack = noteOn(disk)
                 .filter(note -> note.startsWith(cluster + CANARIES))
-                .filter(note -> hasGoneBackFrom(note.substring(cluster.length())))
+                .filter(note -> hasGoneBackFrom(note.substring(cluster.length()), latest()))
                 .isPresent();
         Era era =
                 settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
+        keepNote = note -> disk.put(NOTE, (cluster + note).getBytes(StandardCharsets.UTF_8));
+        tryToRemember();
+        return era;
+    }
+
+    /**
+     * For one thread of a server that has joined. Within two calls, some server's canary is newer than this progress.
+     *
+     * @param progress any number that changes with the server's tables
+     */
+    public void keepUpWith(long progress) {
+        if (progress != progressBeforeCanary && !oldVersionsPileUp) {
+            progressBeforeCanary = renewIf(entry -> noteOf(entry).equals(known)) ? progress : progressAtLastLook;
+            progressAtLastLook = progress;
+        }
+    }
+
+    /** For a server that stops. */
+    public void leave() {
+        renewIf(entry -> true);
+    }
+
+    /** A store that has gone back under a running server keeps the signs of that, for the next start. */
+    private boolean renewIf(Predicate<Entry> due) {
+        Latest now = latest();
+        Optional<Entry> last = now.entry().filter(entry -> !hasGoneBackFrom(known, now) && isUntouched(entry));
+        boolean renews = last.filter(due).isPresent();
+        if (renews) {
+            append(now.listed(), last.get().era());
+        }
+        last.ifPresent(entry -> tryToRemember());
+        return renews;
+    }
+
+    private void tryToRemember() {
         try {
-            latest().entry()
-                    .ifPresent(newest -> disk.put(
-                            NOTE,
-                            (cluster + newest.canary() + "\n" + era.firstInstant()).getBytes(StandardCharsets.UTF_8)));
+            latest().entry().map(Eras::noteOf).ifPresent(note -> {
+                known = note;
+                keepNote.accept(note);
+            });
         } catch (TidemarkException e) {
             LOG.warn("This server cannot note how far the store has come. {}", e.getMessage());
         }
-        return era;
+    }
+
+    private static String noteOf(Entry entry) {
+        return entry.canary() + "\n" + entry.era().firstInstant();
     }
 
     private static Optional<String> noteOn(ObjectStore disk) {
@@ -110,14 +160,13 @@ public final class Eras {
     }
 
     /** False once an era has begun since, as when another server has noticed first. */
-    private boolean hasGoneBackFrom(String note) {
-        Matcher known = NOTED.matcher(note);
-        Latest now = latest();
-        return known.matches()
-                && records.numberOf(now.listed()) <= Long.parseLong(known.group(2))
+    private boolean hasGoneBackFrom(String note, Latest now) {
+        Matcher noted = NOTED.matcher(note);
+        return noted.matches()
+                && records.numberOf(now.listed()) <= Long.parseLong(noted.group(2))
                 && now.entry()
-                        .filter(entry -> entry.canary().equals(known.group(1))
-                                || entry.era().firstInstant() > Long.parseLong(known.group(3)))
+                        .filter(entry -> entry.canary().equals(noted.group(1))
+                                || entry.era().firstInstant() > Long.parseLong(noted.group(3)))
                         .isEmpty();
     }
 
@@ -190,7 +239,8 @@ public final class Eras {
     private Era append(List<ObjectInfo> listed, Era era) {
         String canary = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1) + "-" + scheduler.uniqueName()
                 + "-" + String.join("-", signsOfThisPlace());
-        store.put(canary, new Envelope("TMCA", 1).seal(new byte[0]));
+        // A late copy of a plain put would arrive anew, and pass for a restore.
+        store.putIfAbsent(canary, new Envelope("TMCA", 1).seal(new byte[0]));
         store.arrivalOf(canary).ifPresent(arrival -> records.append(listed, new Entry(era, canary, arrival)));
         Latest latest = latest();
         List<ObjectInfo> now = latest.listed();
@@ -202,14 +252,28 @@ public final class Eras {
         return newest.map(Entry::era).orElseGet(this::join);
     }
 
-    /** Spares the canaries of later numbers, whose records may be on their way. */
+    /**
+     * Spares the canaries of later numbers, whose records may be on their way. It spares the oldest record too, so that a store
+     * without the newest does not pass for one that never had any.
+     */
     private void tidy(List<ObjectInfo> listed, Entry newest) {
         String later = CANARIES + NumberedRecords.digits(records.numberOf(listed) + 1);
-        store.delete(listed.stream().skip(1).map(ObjectInfo::location).toList());
+        store.delete(listed.stream()
+                .limit(listed.size() - 1L)
+                .skip(1)
+                .map(ObjectInfo::location)
+                .toList());
         store.delete(store.list(CANARIES, Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(canary -> canary.compareTo(later) < 0 && !canary.equals(newest.canary()))
                 .toList());
+        try {
+            oldVersionsPileUp = Stream.of(CANARIES, RECORDS)
+                    .anyMatch(folder -> !store.eraseOldVersions(folder, Long.MAX_VALUE, any -> false)
+                            .isEmpty());
+        } catch (TidemarkException e) {
+            LOG.debug("Cannot erase old canaries: {}", e.getMessage());
+        }
     }
 
     /** A slow server can write a number again once that has been tidied away, so a record counts only if none came after it. */

@@ -7,6 +7,7 @@ import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -79,6 +80,12 @@ public final class Stores {
             main.close();
             throw e;
         }
+    }
+
+    /** The store that has the logs by a main store's layout, which may be that store itself. */
+    public static ObjectStore openLogsOf(URI address, ObjectStore main) {
+        return openPlain(Objects.requireNonNullElse(
+                LayoutDescriptor.decode(address, main).log(), address));
     }
 
     /** Returns the recorded layout, which is the wanted one if there was none. */

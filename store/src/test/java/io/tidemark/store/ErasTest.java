@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,13 +29,13 @@ class ErasTest {
     }
 
     @Test
-    void serversThatStartTogetherStayInOneEraAndLeaveTwoObjects() {
+    void serversThatStartTogetherStayInOneEraAndLeaveThreeObjects() {
         Era first = eras.join();
 
         assertThat(first.firstInstant()).isZero();
         assertThat(scheduler.map(Collections.nCopies(64, eras), 8, Eras::join)).containsOnly(first);
         eras.join();
-        assertThat(store.list("", 9)).hasSize(2);
+        assertThat(store.list("", 9)).hasSize(3);
     }
 
     @Test
@@ -53,14 +54,17 @@ class ErasTest {
     void aRecordThatASlowServerWroteAgainIsNotBelieved() {
         ObjectStore ofTheSlowServer = new MemoryStore();
         new Eras(ofTheSlowServer, scheduler).join();
-        String first = ofTheSlowServer.list("layout/eras/", 1).get(0).location();
+        new Eras(ofTheSlowServer, scheduler).join();
+        eras.join();
+        String second = ofTheSlowServer.list("layout/eras/", 2).get(1).location();
         List<Era> others = new ArrayList<>();
         ObjectStore overtaken = new ForwardingStore(store) {
             @Override
             public byte[] get(String location) {
-                if (location.equals(first) && others.isEmpty()) {
+                if (location.equals(second) && others.isEmpty()) {
                     others.add(eras.join());
-                    store.putIfAbsent(first, ofTheSlowServer.get(first));
+                    assertThat(store.putIfAbsent(second, ofTheSlowServer.get(second)))
+                            .isTrue();
                 }
                 return super.get(location);
             }
@@ -80,11 +84,75 @@ class ErasTest {
     }
 
     @Test
+    void aVersionedBucketCannotGoBackToItsCanary() {
+        List<String> hidden = new ArrayList<>();
+        ObjectStore versioned = new ForwardingStore(store) {
+            @Override
+            public void delete(List<String> locations) {
+                hidden.addAll(locations);
+            }
+
+            @Override
+            public List<OldVersion> eraseOldVersions(String folder, long deletedByMillis, Predicate<String> spared) {
+                store.delete(
+                        hidden.stream().filter(key -> key.startsWith(folder)).toList());
+                return List.of();
+            }
+        };
+        Eras running = new Eras(versioned, scheduler);
+        running.join();
+        running.keepUpWith(1);
+        List<String> earlier = locations();
+        running.keepUpWith(2);
+
+        store.delete(locations().stream().filter(key -> !earlier.contains(key)).toList());
+
+        assertThat(eras.join().firstInstant()).isPositive();
+    }
+
+    @Test
+    void busyServersShareACanaryAndIdleOnesWriteNone() {
+        Eras other = new Eras(store, scheduler);
+        Era era = other.join();
+        eras.join();
+        List<String> atTheStart = locations();
+
+        eras.keepUpWith(1);
+        List<String> renewed = locations();
+        other.keepUpWith(1);
+        eras.keepUpWith(1);
+
+        assertThat(locations()).isEqualTo(renewed).isNotEqualTo(atTheStart);
+        other.keepUpWith(1);
+        assertThat(locations())
+                .as("the shared one may be older than its progress")
+                .isNotEqualTo(renewed);
+        assertThat(eras.join()).isEqualTo(era);
+    }
+
+    @Test
+    void aRunningServerDoesNotHideARestore() {
+        eras.join();
+        locations().forEach(location -> store.put(location, store.get(location)));
+
+        eras.keepUpWith(1);
+        eras.leave();
+
+        assertThat(new Eras(store, scheduler).join().firstInstant()).isPositive();
+    }
+
+    private List<String> locations() {
+        return store.list("", Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .toList();
+    }
+
+    @Test
     void aFullStoreKeepsItsEra() {
         Era first = eras.join();
         ObjectStore full = new ForwardingStore(store) {
             @Override
-            public void put(String location, byte[] bytes) {
+            public boolean putIfAbsent(String location, byte[] bytes) {
                 throw ErrorCode.UNAVAILABLE.error("It is full");
             }
         };

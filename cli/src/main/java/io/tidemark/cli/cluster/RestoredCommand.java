@@ -1,11 +1,13 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Era;
 import io.tidemark.store.Eras;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
+import io.tidemark.timeline.log.Witness;
 import java.net.URI;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -44,6 +46,14 @@ public final class RestoredCommand implements Runnable {
                         .forEach(taken -> spec.commandLine().getOut().println("Took " + taken + "."));
             }
             Era era = new Eras(store, scheduler).begin();
+            try (ObjectStore logs = Stores.openLogsOf(main, store)) {
+                Witness.beginWhereMissing(store, logs, scheduler);
+            } catch (TidemarkException e) {
+                // The log store may get its new address only at the next start.
+                spec.commandLine()
+                        .getOut()
+                        .println("If a table then lacks its witness, run this again. " + e.getMessage());
+            }
             spec.commandLine()
                     .getOut()
                     .println("Tables go on from instant " + era.firstInstant() + ". Start the nodes.");

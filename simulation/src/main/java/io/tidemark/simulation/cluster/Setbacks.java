@@ -165,7 +165,11 @@ final class Setbacks {
         List<String> witnesses = List.of(Witness.folderOf(header.id()), TableLog.folderOf(header.id()) + "witness/");
         if (dice.chance(0.3)) {
             witnesses.forEach(folder -> objects.delete(locationsIn(folder)));
-            expectDamage("A log with no witness", timeline(SlotNotes.NONE));
+            long firstInstant =
+                    dice.nextBoolean() ? new Eras(store, scheduler).begin().firstInstant() : 0;
+            expectDamage("A log with no witness", timeline(new LogMemory(firstInstant, SlotNotes.NONE)));
+            Witness.beginWhereMissing(store, store, scheduler);
+            record(timeline(SlotNotes.NONE), firstInstant);
             return;
         }
         // Only a server's note can tell of the loss while the older entries stay.
@@ -207,7 +211,11 @@ final class Setbacks {
     }
 
     private Timeline timeline(SlotNotes notes) {
-        return new Timeline(new TableLog(store, header.id(), Integer.MAX_VALUE, new LogMemory(0, notes)), scheduler);
+        return timeline(new LogMemory(0, notes));
+    }
+
+    private Timeline timeline(LogMemory memory) {
+        return new Timeline(new TableLog(store, header.id(), Integer.MAX_VALUE, memory), scheduler);
     }
 
     private SlotNotes notesOf(Era era) {

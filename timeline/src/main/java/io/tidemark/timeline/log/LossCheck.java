@@ -178,7 +178,7 @@ final class LossCheck {
                             + log.witnesses().stream().map(Witness::folder).collect(Collectors.joining(" and "))
                             + ", and run `tidemark restored` on the store");
         }
-        if (missedWitness && log.mustHaveAWitness(end)) {
+        if (missedWitness && Witness.precedes(end)) {
             if (log.witnesses().stream().allMatch(witness -> witness.newest().isEmpty())) {
                 throw new DamagedObjectException(
                         log.witness().folder(),

@@ -71,7 +71,6 @@ public final class TableLog {
     private final Witness nearWitness;
     private final String tableId;
     private final SlotNotes notes;
-    private final long firstInstantOfEra;
     private final PageStore pages;
 
     public TableLog(ObjectStore store, String tableId) {
@@ -86,7 +85,6 @@ public final class TableLog {
     public TableLog(ObjectStore store, String tableId, int readableLevel, LogMemory memory) {
         this.tableId = tableId;
         this.notes = memory.notes();
-        this.firstInstantOfEra = memory.firstInstant();
         this.store = store;
         this.readableLevel = readableLevel;
         this.slots = folderOf(tableId) + "slots/";
@@ -303,11 +301,6 @@ public final class TableLog {
     /** The one in the log's own store, which commits and reads wait for. With one store it is the only one. */
     Witness nearWitness() {
         return nearWitness;
-    }
-
-    /** A restore excuses it until the table's next fence. */
-    boolean mustHaveAWitness(Head head) {
-        return Witness.precedes(head) && head.state().instant() >= firstInstantOfEra;
     }
 
     SlotCopies copies() {

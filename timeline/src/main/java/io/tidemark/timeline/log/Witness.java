@@ -1,8 +1,10 @@
 package io.tidemark.timeline.log;
 
 import io.tidemark.core.Envelope;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -15,6 +17,7 @@ public final class Witness {
     private static final String FOLDER = "witness/";
 
     private static final int CERTAIN_FROM_LEVEL = 5;
+    private static final int PARALLEL_LOGS = 16;
     private static final byte[] EMPTY = new Envelope("TMWT", 1).seal(new byte[0]);
 
     private final ObjectStore store;
@@ -41,6 +44,23 @@ public final class Witness {
     static boolean precedes(Head head) {
         return head.state().header().level() >= CERTAIN_FROM_LEVEL
                 && !head.state().header().dropped();
+    }
+
+    /** On the operator's word, takes each log that has no witness for whole. A witness that is lost afterwards shows again. */
+    public static void beginWhereMissing(ObjectStore main, ObjectStore logs, Scheduler scheduler) {
+        List<Witness> witnesses = logs.list(TableLog.FOLDER, Integer.MAX_VALUE).stream()
+                .map(found -> found.location().split("/", 3))
+                .filter(words -> words.length == 3)
+                .map(words -> words[1])
+                .distinct()
+                .map(tableId -> of(main, tableId))
+                .toList();
+        scheduler.map(witnesses, PARALLEL_LOGS, witness -> {
+            if (witness.newest().isEmpty()) {
+                witness.note(0);
+            }
+            return true;
+        });
     }
 
     String folder() {
