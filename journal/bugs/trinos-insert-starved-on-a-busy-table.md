@@ -8,6 +8,6 @@
 
 **The fix.** The commit says up to which instant its keys were compared, and the sequencer compares their hashes with those of later and queued commits (`UnwrittenKeys`).
 
-**The cost.** The sequencer holds the statement's hashes. The old rule, which can starve, still applies below level 5, while a deletion by condition runs, and beyond 8 million rows. By reading, a deletion is missed if all of it runs while the commit's thread stands between its last check and the queue.
+**The cost.** The sequencer holds the statement's hashes. The old rule, which can starve, still applies below level 5, while a deletion by condition runs, and beyond 8 million rows. By reading, a deletion is missed if all of it runs while the commit's thread stands between its last check and the queue. Most of this was [fixed later](a-statement-passed-a-late-deletion.md).
 
 **The test** is `UpkeepTest.aCommitThatWantsItsKeysUnwrittenPassesCommitsOfOtherKeys`.

@@ -35,17 +35,12 @@ public record CatalogFiles(
         @Nullable Deleted deleted,
         SnapshotTerms terms,
         int partsAfter,
-        @Since(CatalogFiles.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince) {
-    static final int LEVEL_OF_KEY_CHECKS = 5;
+        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince) {
+    
 
     /** Whether the sequencer can judge {@code keysUnwrittenSince} now. */
     public static boolean canCheckKeysIn(TableState table) {
-        return table.header().level() >= LEVEL_OF_KEY_CHECKS && !isDeleting(table);
-    }
-
-    static boolean isDeleting(TableState table) {
-        return table.pins().values().stream().anyMatch(pin -> pin.deletion() != null);
-    }
+        return table.header().level() >= SnapshotTerms.LEVEL_OF_KEY_CHECKS; }
 
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
         this(tableId, sources, deleted, terms, 0, null);

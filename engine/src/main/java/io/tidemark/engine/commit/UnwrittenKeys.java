@@ -1,5 +1,13 @@
 package io.tidemark.engine.commit;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import io.tidemark.format.key.KeyHash;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.engine.liveness.DeletesSince;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.Snapshot;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.engine.liveness.Readers;
@@ -14,7 +22,9 @@ import java.util.stream.Stream;
 
 /** Refuses a commit if another since an instant may have written one of its keys. Its server then looks more closely. */
 final class UnwrittenKeys {
-    private final Leadership leader;
+    private static final int PARALLEL_READS = 16;
+
+private final Leadership leader;
     private final long[] own;
     private long compared;
 
@@ -24,25 +34,51 @@ final class UnwrittenKeys {
         this.compared = since;
     }
 
-    /** @param queued the parts that the state may lack */
-    void require(List<OfferedPart> queued) {
+    /**
+     * Returns the instant through which it has compared. A deletion by condition passes no queue, so the commit's terms must rule out a later one.
+     *
+     * @param queued the parts that the state may lack
+     */
+    long require(List<OfferedPart> queued) {
         TableState now = leader.term().state();
-        // A deletion by condition has no keys, and passes no queue.
-        boolean unknown = CatalogFiles.isDeleting(now)
-                || now.horizon() > compared
-                || now.snapshots().tailMap(compared, false).values().stream()
-                        .anyMatch(write ->
-                                !write.compaction() && !now.tail().commits().containsKey(write.instant()));
-        Stream<KeysRef> decided =
-                now.tail().keysBetween(compared, now.instant()).stream().map(PartKeys::keys);
-        if (unknown
-                || hashesOf(Stream.concat(decided, keysOf(queued)))
-                        .anyMatch(hash -> Arrays.binarySearch(own, hash) >= 0)) {
+        Stream<KeysRef> decided = now.tail().keysBetween(compared, now.instant()).stream().map(PartKeys::keys);
+        if (now.horizon() > compared || mayShareAKey(now, Stream.concat(decided, keysOf(queued)))) {
             // So that the server's next look finds the rival.
             throw ErrorCode.REFUSED.error("Another commit came first, by instant "
                     + leader.term().confirmedState().instant());
         }
         compared = Math.max(compared, now.instant());
+        return compared;
+    }
+
+    private boolean mayShareAKey(TableState now, Stream<KeysRef> unsettled) {
+        try {
+            return includesOwn(hashesOf(unsettled)) || sharesAKeyOutsideTheTail(now);
+        } catch (DamagedObjectException cleanedMeanwhile) {
+            return true;
+        }
+    }
+
+    /** A large commit takes longer to load than a busy table takes to settle, so only the rows can tell. */
+    private boolean sharesAKeyOutsideTheTail(TableState now) {
+        List<Snapshot> writes = SnapshotTerms.writesOutsideTheTail(now, compared);
+        if (writes.isEmpty()) {
+            return false;
+        }
+        Readers readers = Readers.of(leader.term().node());
+        AtomicBoolean shared = new AtomicBoolean();
+        Consumer<long[]> compare = hashes -> shared.compareAndSet(false, includesOwn(Arrays.stream(hashes)));
+        new DeletesSince(readers, now, compared).readHashes(compare);
+        List<DataFile> added = writes.stream().flatMap(write -> now.files().addedAt(write.instant()).stream()).toList();
+        readers.scheduler().map(added, PARALLEL_READS, file -> {
+            readers.parquet().open(file.source()).readKeys(now.schema().keyColumns(), keys -> compare.accept(KeyHash.ofAll(keys)));
+            return file;
+        });
+        return shared.get();
+    }
+
+    private boolean includesOwn(LongStream hashes) {
+        return hashes.anyMatch(hash -> Arrays.binarySearch(own, hash) >= 0);
     }
 
     private static Stream<KeysRef> keysOf(List<OfferedPart> parts) {

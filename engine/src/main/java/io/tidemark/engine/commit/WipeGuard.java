@@ -34,6 +34,8 @@ record WipeGuard(
         List<OfferedPart> parts,
         Schema loadedUnder,
         @Nullable Long keysUnwrittenSince) {
+ private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
+
     Outcome record(Committed change) {
         Long since = keysUnwrittenSince;
         if (since == null) {
@@ -42,9 +44,11 @@ record WipeGuard(
         long keys = parts.stream()
                 .mapToLong(offer -> offer.part().keys() instanceof KeysRef set ? set.count() : 0)
                 .sum();
-        return HeapGate.during(
-                leader.term().scheduler(),
-                2 * keys * Long.BYTES,
+        long bytes = 2 * keys * Long.BYTES;
+        if (bytes > MOST_BYTES_OF_KEYS) {
+            return record(change.with(change.terms().withNoWriteAfter(since)), null);
+        }
+        return HeapGate.during(leader.term().scheduler(), bytes,
                 "the keys of an append",
                 () -> record(change, new UnwrittenKeys(leader, parts, since)));
     }
@@ -82,10 +86,8 @@ record WipeGuard(
                 if (open != null) {
                     rivals.forEach(rival -> check(rival, open));
                 }
-                if (unwritten != null) {
-                    unwritten.require(rivals);
-                }
-                queued = queue(change, table, watch);
+                Committed checked = unwritten == null ? change : change.with(change.terms().withKeysComparedThrough(unwritten.require(rivals)));
+queued = queue(checked, table, watch);
             } while (queued.isEmpty() && leader.term().state().schema().equals(table.schema()));
             return queued;
         }

@@ -229,14 +229,8 @@ public final class TableCommitter {
                     .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The table was dropped during the commit"));
             new WritesSince(now, compared, rivals.readWasSeen()).requireNoKeyOf(append.files(), context);
             compared = now.instant();
-            long unchangedSince = Objects.requireNonNullElse(terms.unchangedSince(), compared);
-            Commit commit = CatalogFiles.canCheckKeysIn(now)
-                            && WritesSince.rowsOf(append.files()) <= WritesSince.MOST_HELD_KEYS
-                    ? append.commit().apply(terms, compared)
-                    : append.commit()
-                            .apply(
-                                    new SnapshotTerms(terms.id(), terms.summary(), unchangedSince, terms.writer()),
-                                    null);
+            
+            Commit commit = CatalogFiles.canCheckKeysIn(now) ? append.commit().apply(terms, compared) : append.commit().apply(terms.withNoWriteAfter(compared), null);
             try {
                 server.execute(atArrival, commit, caller);
                 return;

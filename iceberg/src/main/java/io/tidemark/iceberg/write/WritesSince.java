@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  */
 record WritesSince(TableState table, long readAt, boolean readWasSeen) {
     private static final int PARALLEL_READS = 16;
-    static final long MOST_HELD_KEYS = 8 << 20;
+    private static final long MOST_HELD_KEYS = 8 << 20;
     private static final int MOST_FILES_WITH_NO_READ = 256;
 
     /** Gives the hashes of some keys in batches, from any threads. */
@@ -121,7 +121,7 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
                 .map(DataFile::source);
     }
 
-    static long rowsOf(List<ParquetSource> files) {
+    private static long rowsOf(List<ParquetSource> files) {
         return files.stream().mapToLong(ParquetSource::rows).sum();
     }
 

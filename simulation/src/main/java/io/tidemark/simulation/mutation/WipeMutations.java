@@ -14,7 +14,9 @@ final class WipeMutations {
                     "wipe-rivals",
                     "Such a commit also checks those that were queued during its search",
                     "Pass them over",
-                    new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")));
+                    new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")),
+            new Mutation("statement-late-deletion", "An engine's append is refused by a deletion by condition after its last check of keys", "Let it pass",
+              new Edit("SnapshotTerms", "if (keysComparedThrough != null) {", "if (keysComparedThrough != null && id < 0) {")));
 
     private WipeMutations() {}
 }

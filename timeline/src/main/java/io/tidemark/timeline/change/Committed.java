@@ -68,18 +68,11 @@ public record Committed(
 
     /** Unless an Iceberg client has chosen one. */
     public Committed withSnapshotId(long id) {
-        return terms.id() != 0
-                ? this
-                : new Committed(
-                        claim,
-                        parts,
-                        firstImport,
-                        vectors,
-                        new SnapshotTerms(
-                                id, terms.summary(), terms.unchangedSince(), terms.writer(), terms.properties()),
-                        registers,
-                        filesJudgedAt,
-                        staged);
+        return terms.id() != 0 ? this : with(terms.withId(id));
+    }
+
+    public Committed with(SnapshotTerms other) {
+        return new Committed(claim, parts, firstImport, vectors, other, registers, filesJudgedAt, staged);
     }
 
     public Committed withFilesJudgedIn(TableState state) {

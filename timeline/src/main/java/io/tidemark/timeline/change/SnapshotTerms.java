@@ -1,5 +1,6 @@
 package io.tidemark.timeline.change;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param id the snapshot's id, or 0 for the commit's instant
  * @param unchangedSince if set, the commit is refused when another came after this instant
  * @param writer if set, the snapshot is kept among the table's {@link Writers}
+ * @param keysComparedThrough if set, the commit is refused unless the tail has the keys of all writes after this instant. Those writes passed the queue in which it compared them with its own.
  */
 public record SnapshotTerms(
         long id,
         Map<String, String> summary,
         @Nullable Long unchangedSince,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer,
-        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties) {
+        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties, @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysComparedThrough) {
+ public static final int LEVEL_OF_KEY_CHECKS = 5;
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
 
     /** @param seen the instant that the writer began from. A later commit of the same writer refuses this one. */
@@ -32,11 +35,30 @@ public record SnapshotTerms(
     }
 
     public SnapshotTerms(long id, Map<String, String> summary, @Nullable Long unchangedSince, @Nullable Writer writer) {
-        this(id, summary, unchangedSince, writer, null);
+        this(id, summary, unchangedSince, writer, null, null);
     }
 
     public SnapshotTerms with(PropertyChanges changes) {
-        return new SnapshotTerms(id, summary, unchangedSince, writer, changes);
+        return new SnapshotTerms(id, summary, unchangedSince, writer, changes, keysComparedThrough); }
+
+    public SnapshotTerms withKeysComparedThrough(long instant) {
+        return new SnapshotTerms(id, summary, unchangedSince, writer, properties, instant);
+    }
+
+    /** It is refused by any write after the instant, or after the earlier one that it has. */
+    public SnapshotTerms withNoWriteAfter(long instant) {
+        return new SnapshotTerms(id, summary, unchangedSince == null ? instant : Math.min(instant, unchangedSince), writer, properties, keysComparedThrough);
+    }
+
+    SnapshotTerms withId(long chosen) {
+        return new SnapshotTerms(chosen, summary, unchangedSince, writer, properties, keysComparedThrough);
+    }
+
+    /** Those that are settled, and those that never had keys: deletions by condition, first imports and repairs. */
+    public static List<Snapshot> writesOutsideTheTail(TableState state, long after) {
+        return state.snapshots().tailMap(after, false).values().stream()
+                .filter(write -> !write.compaction() && !state.tail().commits().containsKey(write.instant()))
+                .toList();
     }
 
     void check(TableState state) {
@@ -46,6 +68,11 @@ public record SnapshotTerms(
         if (unchangedSince != null && !state.snapshots().isEmpty()) {
             long lastWrite = state.snapshots().lastEntry().getValue().lastWrite();
             Checks.require(lastWrite <= unchangedSince, "Another commit came first, at instant " + lastWrite);
+        }
+        if (keysComparedThrough != null) {
+            Checks.require(
+                    state.horizon() <= keysComparedThrough && writesOutsideTheTail(state, keysComparedThrough).isEmpty(),
+                    "Another commit came first, by instant " + state.instant());
         }
         if (writer != null) {
             long own = state.ledger()
