@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -135,6 +136,41 @@ class ConnectorPlansTest {
         Plan.Files old = (Plan.Files) client.positions(before);
         assertThat(old.exactPaths()).isFalse();
         assertThat(old.find(files.get(0).location()).orElseThrow().positions()).containsExactly(5, 6);
+    }
+
+    @Test
+    void productsOfListsThatWouldFillTheHeapAreSoughtByTheirFirstColumn() throws Exception {
+        follow("id,postcode");
+        List<String> postcodes =
+                IntStream.range(0, 500).mapToObj(id -> "p " + id).toList();
+        List<Filter> alternatives = IntStream.range(0, 200)
+                .mapToObj(n -> IntStream.range(0, 500)
+                        .mapToObj(i -> 399 + 1000 * n + i)
+                        .toList())
+                .map(ids -> Filter.and(List.of(Filter.in(ID, ids), Filter.in(POSTCODE, postcodes))))
+                .toList();
+
+        assertThat(positions(request(Filter.or(alternatives)))).containsExactly(at(3, 99));
+    }
+
+    @Test
+    void plansThatGiveUpOnASilentCatalogLeaveNoThreads() throws Exception {
+        follow("id");
+        PlanRequest hasty = request(Filter.in(ID, List.of(5))).withWait(Duration.ofMillis(1));
+        CompletableFuture<?> silence = new CompletableFuture<>();
+        catalog.holdRequestsUntil(silence);
+        try {
+            for (int i = 0; i < 50; i++) {
+                assertThat(reason(hasty)).isEqualTo("snapshot_unknown");
+            }
+
+            assertThat(Thread.getAllStackTraces().values().stream()
+                            .filter(stack -> Arrays.toString(stack).contains("SourceView"))
+                            .count())
+                    .isLessThan(10);
+        } finally {
+            silence.complete(null);
+        }
     }
 
     @Test

@@ -36,11 +36,11 @@ public record CatalogFiles(
         SnapshotTerms terms,
         int partsAfter,
         @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince) {
-    
 
     /** Whether the sequencer can judge {@code keysUnwrittenSince} now. */
     public static boolean canCheckKeysIn(TableState table) {
-        return table.header().level() >= SnapshotTerms.LEVEL_OF_KEY_CHECKS; }
+        return table.header().level() >= SnapshotTerms.LEVEL_OF_KEY_CHECKS;
+    }
 
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
         this(tableId, sources, deleted, terms, 0, null);

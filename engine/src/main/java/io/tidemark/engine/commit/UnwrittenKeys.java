@@ -1,22 +1,22 @@
 package io.tidemark.engine.commit;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import io.tidemark.format.key.KeyHash;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.engine.liveness.DeletesSince;
-import io.tidemark.timeline.change.SnapshotTerms;
-import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.liveness.DeletesSince;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.tail.PartKeys;
+import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 final class UnwrittenKeys {
     private static final int PARALLEL_READS = 16;
 
-private final Leadership leader;
+    private final Leadership leader;
     private final long[] own;
     private long compared;
 
@@ -41,7 +41,8 @@ private final Leadership leader;
      */
     long require(List<OfferedPart> queued) {
         TableState now = leader.term().state();
-        Stream<KeysRef> decided = now.tail().keysBetween(compared, now.instant()).stream().map(PartKeys::keys);
+        Stream<KeysRef> decided =
+                now.tail().keysBetween(compared, now.instant()).stream().map(PartKeys::keys);
         if (now.horizon() > compared || mayShareAKey(now, Stream.concat(decided, keysOf(queued)))) {
             // So that the server's next look finds the rival.
             throw ErrorCode.REFUSED.error("Another commit came first, by instant "
@@ -69,9 +70,13 @@ private final Leadership leader;
         AtomicBoolean shared = new AtomicBoolean();
         Consumer<long[]> compare = hashes -> shared.compareAndSet(false, includesOwn(Arrays.stream(hashes)));
         new DeletesSince(readers, now, compared).readHashes(compare);
-        List<DataFile> added = writes.stream().flatMap(write -> now.files().addedAt(write.instant()).stream()).toList();
+        List<DataFile> added = writes.stream()
+                .flatMap(write -> now.files().addedAt(write.instant()).stream())
+                .toList();
         readers.scheduler().map(added, PARALLEL_READS, file -> {
-            readers.parquet().open(file.source()).readKeys(now.schema().keyColumns(), keys -> compare.accept(KeyHash.ofAll(keys)));
+            readers.parquet()
+                    .open(file.source())
+                    .readKeys(now.schema().keyColumns(), keys -> compare.accept(KeyHash.ofAll(keys)));
             return file;
         });
         return shared.get();

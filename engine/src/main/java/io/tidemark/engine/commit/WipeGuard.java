@@ -34,7 +34,7 @@ record WipeGuard(
         List<OfferedPart> parts,
         Schema loadedUnder,
         @Nullable Long keysUnwrittenSince) {
- private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
+    private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
 
     Outcome record(Committed change) {
         Long since = keysUnwrittenSince;
@@ -48,7 +48,9 @@ record WipeGuard(
         if (bytes > MOST_BYTES_OF_KEYS) {
             return record(change.with(change.terms().withNoWriteAfter(since)), null);
         }
-        return HeapGate.during(leader.term().scheduler(), bytes,
+        return HeapGate.during(
+                leader.term().scheduler(),
+                bytes,
                 "the keys of an append",
                 () -> record(change, new UnwrittenKeys(leader, parts, since)));
     }
@@ -86,8 +88,10 @@ record WipeGuard(
                 if (open != null) {
                     rivals.forEach(rival -> check(rival, open));
                 }
-                Committed checked = unwritten == null ? change : change.with(change.terms().withKeysComparedThrough(unwritten.require(rivals)));
-queued = queue(checked, table, watch);
+                Committed checked = unwritten == null
+                        ? change
+                        : change.with(change.terms().withKeysComparedThrough(unwritten.require(rivals)));
+                queued = queue(checked, table, watch);
             } while (queued.isEmpty() && leader.term().state().schema().equals(table.schema()));
             return queued;
         }

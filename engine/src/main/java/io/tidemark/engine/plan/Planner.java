@@ -1,5 +1,6 @@
 package io.tidemark.engine.plan;
 
+import io.tidemark.core.HeapAccount;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.KeyRanges;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,8 @@ public final class Planner {
     private final TableState state;
     private final long at;
     private final @Nullable Long mostRows;
+    /** For the keys of each probe. */
+    private long mostKeyBytes;
 
     public Planner(TableReader reader, TableState state, long at) {
         this(reader, state, at, null);
@@ -54,7 +58,33 @@ public final class Planner {
     }
 
     public Plan plan(Filter filter) {
+        return plan(filter, _ -> {});
+    }
+
+    /** @param memory claims the heap for all the keys that the plan may seek, before any is made */
+    public Plan plan(Filter filter, LongConsumer memory) {
+        long room = reader.context().scheduler().heap().sizeOf(HeapAccount.PLANS);
+        mostKeyBytes = room;
+        long needed = keyBytesOf(filter);
+        while (needed > room) {
+            mostKeyBytes /= 4;
+            needed = keyBytesOf(filter);
+        }
+        memory.accept(needed);
         return new Plan(this, filter, select(filter, null));
+    }
+
+    private long keyBytesOf(Filter filter) {
+        List<Filter> terms = conjuncts(filter).toList();
+        long own = probes(conditionsAmong(terms)).stream()
+                .mapToLong(probe -> probe.getValue().heapBytes())
+                .sum();
+        return own
+                + terms.stream()
+                        .flatMap(
+                                term -> term instanceof Filter.AnyOf any ? any.alternatives().stream() : Stream.empty())
+                        .mapToLong(this::keyBytesOf)
+                        .sum();
     }
 
     /** Those of the files in which each value is known to be null or to meet the condition, so that no row needs the test. */
@@ -151,7 +181,7 @@ public final class Planner {
     private @Nullable Selection byRecordKey(List<Map.Entry<Index, IndexProbe>> probes) {
         if (state.files().paged() == null
                 || probes.isEmpty()
-                || !isEquality(probes.getFirst().getValue())
+                || !probes.getFirst().getValue().isEquality()
                 || !probes.getFirst().getKey().spec().encodesKeyOf(state.schema())) {
             return null;
         }
@@ -169,22 +199,20 @@ public final class Planner {
     /** The most selective index first: equalities before ranges, more columns before fewer, and then fewer functions. */
     private List<Map.Entry<Index, IndexProbe>> probes(List<ColumnFilter> conditions) {
         Set<ColumnFilter> answered = new HashSet<>();
-        Comparator<IndexProbe> selective = Comparator.comparing(Planner::isEquality)
+        Comparator<IndexProbe> selective = Comparator.comparing(IndexProbe::isEquality)
                 .thenComparing(probe -> probe.answered().size())
                 .reversed();
         return state.indexes().values().stream()
                 .filter(Index::ready)
                 .sorted(Comparator.comparing(
                         index -> index.spec().terms().functions().size()))
-                .flatMap(
-                        index -> IndexProbe.of(index.spec(), conditions).map(probe -> Map.entry(index, probe)).stream())
+                .flatMap(index ->
+                        IndexProbe.of(index.spec(), conditions, mostKeyBytes)
+                                .map(probe -> Map.entry(index, probe))
+                                .stream())
                 .sorted(Map.Entry.comparingByValue(selective))
                 .filter(probe -> answered.addAll(probe.getValue().answered()))
                 .toList();
-    }
-
-    private static boolean isEquality(IndexProbe probe) {
-        return probe.condition() instanceof Condition.In;
     }
 
     private Selection byIndex(Probe probe, @Nullable Selection among) {
@@ -208,7 +236,7 @@ public final class Planner {
         for (ColumnFilter condition : conditions) {
             boolean indexed = probes.stream()
                     .map(Map.Entry::getValue)
-                    .anyMatch(probe -> isEquality(probe) && probe.answered().contains(condition));
+                    .anyMatch(probe -> probe.isEquality() && probe.answered().contains(condition));
             if (!indexed
                     && state.following() == null
                     && condition.column().path() == null

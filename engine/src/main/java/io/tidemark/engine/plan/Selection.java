@@ -9,11 +9,13 @@ import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableReader;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -46,7 +48,7 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
         both.addAll(other.files);
         return new Selection(
                 both,
-                cheapest().flatMap(left -> other.cheapest().map(right -> joined(left, right))).stream()
+                cheapest().flatMap(left -> other.cheapest().map(right -> bounded(joined(left, right), both))).stream()
                         .toList());
     }
 
@@ -95,5 +97,17 @@ public record Selection(Set<Long> files, List<List<Matches>> covers) {
 
     private static <T> List<T> joined(List<T> first, List<T> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    /** Each alternative lists its files. Once that is too much for anyone to fetch its rows, only its index is of interest. */
+    private static List<Matches> bounded(List<Matches> cover, Set<Long> files) {
+        if (cover.stream().mapToLong(matches -> matches.entries().size()).sum() <= RowFiles.MOST_ROWS + files.size()) {
+            return cover;
+        }
+        Map<Long, Long> anywhere = files.stream().collect(Collectors.toMap(id -> id, _ -> 1L));
+        Map<Long, Matches> byIndex = new TreeMap<>();
+        cover.forEach(matches -> byIndex.putIfAbsent(
+                matches.probe().index().id(), new Matches(matches.probe(), anywhere, false, Matches.MANY)));
+        return List.copyOf(byIndex.values());
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IndexProbeTest {
@@ -26,10 +27,36 @@ class IndexProbeTest {
         }
     }
 
+    @Test
+    void whateverMultipliesTheKeysIsLeftOutOnceTheyDoNotFit() {
+        Column note = new Column(3, "note", Type.Primitive.STRING, false);
+        List<Object> texts =
+                IntStream.range(0, 500).<Object>mapToObj(String::valueOf).toList();
+        ColumnFilter depots = new ColumnFilter.OneOf(DEPOT, texts);
+        String longText = "x".repeat(10_000);
+        for (ColumnFilter second : List.of(
+                new ColumnFilter.OneOf(note, texts),
+                new ColumnFilter.OneOf(note, List.of(longText)),
+                new ColumnFilter.Prefix(note, longText),
+                new ColumnFilter.From(note, longText, true))) {
+            IndexSpec sorted = new IndexSpec(1, Layout.SORTED, List.of(DEPOT, note));
+            List<ColumnFilter> both = List.of(depots, second);
+
+            assertThat(IndexProbe.of(sorted, both, 1 << 30).orElseThrow().answered())
+                    .hasSize(2);
+            assertThat(IndexProbe.of(sorted, both, 1 << 20).orElseThrow().answered())
+                    .containsExactly(depots);
+            assertThat(IndexProbe.of(sorted, both, 1 << 10)).isEmpty();
+            assertThat(IndexProbe.of(new IndexSpec(2, Layout.HASH, List.of(DEPOT, note)), both, 1 << 20))
+                    .isEmpty();
+        }
+    }
+
     private static boolean finds(ColumnFilter filter, Object... row) {
         byte[] key = new KeyEncoder(INDEX.columns()).encode(row);
-        Condition.Encoded ranges = (Condition.Encoded)
-                IndexProbe.of(INDEX, List.of(filter)).orElseThrow().condition();
+        Condition.Encoded ranges = (Condition.Encoded) IndexProbe.of(INDEX, List.of(filter), Long.MAX_VALUE)
+                .orElseThrow()
+                .condition();
         return ranges.ranges().stream().anyMatch(range -> range.contains(key, 0, key.length));
     }
 }

@@ -103,7 +103,7 @@ final class IndexedSnapshot {
                     query.certain(),
                     new IcebergView(indexedAs(query.names(), now), Map.of()),
                     new PlanRequest(query.request()).caseSensitive());
-            Plan plan = new Planner(server.reader(state), now, at).plan(filter);
+            Plan plan = new Planner(server.reader(state), now, at).plan(filter, planning.memory());
             planning.indexesUsed().accept(now, plan.indexes());
             return plan.narrows()
                     ? Optional.of(new IndexedSnapshot(planning, sources, now, at, query, plan))

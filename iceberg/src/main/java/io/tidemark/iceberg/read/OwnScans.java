@@ -89,7 +89,8 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                 .plan(
                         request.wantsDeadRows(table.iceberg().icebergSchema())
                                 ? Filter.EVERY_ROW
-                                : Filters.of(filter, table.iceberg(), request.caseSensitive()));
+                                : Filters.of(filter, table.iceberg(), request.caseSensitive()),
+                        planning.memory());
         planning.indexesUsed().accept(state(), plan.indexes());
         if (!plan.hasFewRows()) {
             planning.earlySettling().afterLargePlan(state());

@@ -229,8 +229,10 @@ public final class TableCommitter {
                     .orElseThrow(() -> ErrorCode.NOT_FOUND.error("The table was dropped during the commit"));
             new WritesSince(now, compared, rivals.readWasSeen()).requireNoKeyOf(append.files(), context);
             compared = now.instant();
-            
-            Commit commit = CatalogFiles.canCheckKeysIn(now) ? append.commit().apply(terms, compared) : append.commit().apply(terms.withNoWriteAfter(compared), null);
+
+            Commit commit = CatalogFiles.canCheckKeysIn(now)
+                    ? append.commit().apply(terms, compared)
+                    : append.commit().apply(terms.withNoWriteAfter(compared), null);
             try {
                 server.execute(atArrival, commit, caller);
                 return;

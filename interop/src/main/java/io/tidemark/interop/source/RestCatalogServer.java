@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +59,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicLong requestsOfFollowers = new AtomicLong();
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
     private final AtomicReference<Runnable> beforeNextCommit = new AtomicReference<>(() -> {});
+    private volatile CompletableFuture<?> silence = CompletableFuture.completedFuture(true);
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
     private volatile @Nullable String restrictions;
@@ -144,6 +146,10 @@ public final class RestCatalogServer implements AutoCloseable {
         return connectionsOfFollowers.get();
     }
 
+    public void holdRequestsUntil(CompletableFuture<?> end) {
+        silence = end;
+    }
+
     public long requestsOfFollowers() {
         return requestsOfFollowers.get();
     }
@@ -156,6 +162,7 @@ public final class RestCatalogServer implements AutoCloseable {
     }
 
     private void handle(HttpExchange exchange) throws IOException {
+        silence.join();
         try (exchange) {
             if (exchange.getRequestHeaders().containsKey("X-Follower")) {
                 requestsOfFollowers.incrementAndGet();

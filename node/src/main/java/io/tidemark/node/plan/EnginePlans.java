@@ -118,8 +118,9 @@ public record EnginePlans(
         Long mostRows = request.integer("max_rows", 0)
                 .map(rows -> Math.min(rows, RowFiles.MOST_ROWS))
                 .orElse(null);
-        exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES);
-        Plan plan = new Planner(server.reader(table), table, found.at(), mostRows).plan(filter);
+
+        Plan plan = new Planner(server.reader(table), table, found.at(), mostRows)
+                .plan(filter, keyBytes -> exchange.reserveMemory(HeapAccount.SEARCHES, SEARCH_BYTES + keyBytes));
         long rows = plan.countedRows().orElse(Long.MAX_VALUE);
         boolean few = rows <= Objects.requireNonNullElse(mostRows, RowFiles.MOST_ROWS);
         if (!few && plan.indexes().isEmpty()) {

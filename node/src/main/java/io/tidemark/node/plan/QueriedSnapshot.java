@@ -80,7 +80,7 @@ record QueriedSnapshot(
 
     private TableState caughtUp(TableState table) {
         long millis = Math.min(request.integer("wait_ms", 0).orElse(DEFAULT_WAIT_MILLIS), Follower.PATIENCE.toMillis());
-        CompletableFuture<?> catchUp = scheduler.start(server.source(table)::catchUp);
+        CompletableFuture<?> catchUp = server.source(table).beginCatchUp();
         if (!scheduler.awaitDone(catchUp, Duration.ofMillis(millis))) {
             throw unknown("is not indexed yet");
         }

@@ -15,8 +15,14 @@ final class WipeMutations {
                     "Such a commit also checks those that were queued during its search",
                     "Pass them over",
                     new Edit("WipeGuard", "rival -> check(rival, open)", "rival -> {}")),
-            new Mutation("statement-late-deletion", "An engine's append is refused by a deletion by condition after its last check of keys", "Let it pass",
-              new Edit("SnapshotTerms", "if (keysComparedThrough != null) {", "if (keysComparedThrough != null && id < 0) {")));
+            new Mutation(
+                    "statement-late-deletion",
+                    "An engine's append is refused by a deletion by condition after its last check of keys",
+                    "Let it pass",
+                    new Edit(
+                            "SnapshotTerms",
+                            "if (keysComparedThrough != null) {",
+                            "if (keysComparedThrough != null && id < 0) {")));
 
     private WipeMutations() {}
 }

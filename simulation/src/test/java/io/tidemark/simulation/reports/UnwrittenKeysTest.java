@@ -1,27 +1,29 @@
 package io.tidemark.simulation.reports;
 
-import io.tidemark.simulation.model.Manner;
-import io.tidemark.engine.lookup.Condition;
-import io.tidemark.simulation.model.ModelTerm;
-import org.junit.jupiter.api.Test;
-import io.tidemark.simulation.model.Question;
-import io.tidemark.simulation.cluster.Client;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.tidemark.timeline.change.SnapshotTerms;
-import io.tidemark.engine.commit.CatalogFiles;
-import io.tidemark.engine.commit.Commit;
-import io.tidemark.simulation.world.Hold;
-import io.tidemark.simulation.model.Write;
-import io.tidemark.core.TidemarkException;
 import static io.tidemark.simulation.reports.Story.TAGGED;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.commit.CatalogFiles;
+import io.tidemark.engine.commit.Commit;
+import io.tidemark.engine.lookup.Condition;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.model.Manner;
+import io.tidemark.simulation.model.ModelTerm;
+import io.tidemark.simulation.model.Question;
+import io.tidemark.simulation.model.Write;
+import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.change.SnapshotTerms;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 /** An engine's statement commits only if nobody has written or deleted one of its keys since it read them. */
 class UnwrittenKeysTest {
- private static final Question OLD = new Question("tag", List.of(new ModelTerm("tag", 1)), Condition.equalTo("old"), Manner.PLAIN);
+    private static final Question OLD =
+            new Question("tag", List.of(new ModelTerm("tag", 1)), Condition.equalTo("old"), Manner.PLAIN);
 
     @Test
     void aWholeDeletionByConditionComesAfterTheLastCheck() {
@@ -29,13 +31,20 @@ class UnwrittenKeysTest {
             long read = story.write(row(1, "old"));
             Write statement = story.request(story.upload(story.spec(), row(1, "back")));
             long rival = story.write(row(2, "other"));
-            String keys = story.state().tail().keysBetween(read, rival).getFirst().keys().slice().location();
+            String keys = story.state()
+                    .tail()
+                    .keysBetween(read, rival)
+                    .getFirst()
+                    .keys()
+                    .slice()
+                    .location();
             // The next sequencer has to read the rival's keys.
             var sequencer = story.cluster.sequencer();
             sequencer.crash();
             sequencer.restart();
             story.await("a sequencer", () -> Client.succeeds(() -> story.write(row(3, "other"))));
-            Hold check = story.hold(call -> call.from().startsWith("server") && call.subject().equals(keys));
+            Hold check = story.hold(
+                    call -> call.from().startsWith("server") && call.subject().equals(keys));
             CompletableFuture<TidemarkException> failure = story.meanwhile(
                     engine -> catchThrowableOfType(TidemarkException.class, () -> commit(engine, statement, read)));
             story.reach(check);

@@ -1,12 +1,12 @@
 package io.tidemark.timeline.change;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Writers;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,9 @@ public record SnapshotTerms(
         Map<String, String> summary,
         @Nullable Long unchangedSince,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Writer writer,
-        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties, @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysComparedThrough) {
- public static final int LEVEL_OF_KEY_CHECKS = 5;
+        @Since(PropertyChanges.FEATURE_LEVEL) @Nullable PropertyChanges properties,
+        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysComparedThrough) {
+    public static final int LEVEL_OF_KEY_CHECKS = 5;
     public static final SnapshotTerms NONE = new SnapshotTerms(0, Map.of(), null);
 
     /** @param seen the instant that the writer began from. A later commit of the same writer refuses this one. */
@@ -39,7 +40,8 @@ public record SnapshotTerms(
     }
 
     public SnapshotTerms with(PropertyChanges changes) {
-        return new SnapshotTerms(id, summary, unchangedSince, writer, changes, keysComparedThrough); }
+        return new SnapshotTerms(id, summary, unchangedSince, writer, changes, keysComparedThrough);
+    }
 
     public SnapshotTerms withKeysComparedThrough(long instant) {
         return new SnapshotTerms(id, summary, unchangedSince, writer, properties, instant);
@@ -47,7 +49,13 @@ public record SnapshotTerms(
 
     /** It is refused by any write after the instant, or after the earlier one that it has. */
     public SnapshotTerms withNoWriteAfter(long instant) {
-        return new SnapshotTerms(id, summary, unchangedSince == null ? instant : Math.min(instant, unchangedSince), writer, properties, keysComparedThrough);
+        return new SnapshotTerms(
+                id,
+                summary,
+                unchangedSince == null ? instant : Math.min(instant, unchangedSince),
+                writer,
+                properties,
+                keysComparedThrough);
     }
 
     SnapshotTerms withId(long chosen) {
@@ -71,7 +79,8 @@ public record SnapshotTerms(
         }
         if (keysComparedThrough != null) {
             Checks.require(
-                    state.horizon() <= keysComparedThrough && writesOutsideTheTail(state, keysComparedThrough).isEmpty(),
+                    state.horizon() <= keysComparedThrough
+                            && writesOutsideTheTail(state, keysComparedThrough).isEmpty(),
                     "Another commit came first, by instant " + state.instant());
         }
         if (writer != null) {

@@ -77,6 +77,11 @@ public final class SourceView {
         }
     }
 
+    /** For a caller that may not wait until the end. Others share the result, so it must not be cancelled. */
+    public CompletableFuture<?> beginCatchUp() {
+        return catchUps.next();
+    }
+
     /** After this, such a read has every commit that was acknowledged that long before the call. Steady reads never wait. */
     public void catchUpWithin(Duration maxLag) {
         Duration lag = caughtUp instanceof Moment last ? last.age(scheduler) : maxLag;
