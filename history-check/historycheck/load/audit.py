@@ -9,7 +9,7 @@ from .session import Client, Index
 
 def audit(builder: Builder, lull_seconds: float) -> None:
     for index in builder.session.indexes:
-        builder.insist("limit", {"max_rows_per_second": None}, index.note())
+        builder.lift_limit(index)
 
     aborted = builder.create(max_rows_per_second=1)
     _look_up_everywhere(builder, aborted, quiet=False)
@@ -52,7 +52,7 @@ def _build_with_a_lull(builder: Builder, seconds: float) -> None:
     builder.run.api.hang_up()
     time.sleep(seconds)
     builder.insist("status", {}, index.note())
-    builder.insist("limit", {"max_rows_per_second": None}, index.note())
+    builder.lift_limit(index)
 
 
 def becomes_ready(builder: Builder, index: Index) -> bool:

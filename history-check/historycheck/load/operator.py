@@ -82,12 +82,15 @@ class Builder(Client):
             if limit and poll in range(2, 40, 3):
                 self._change("limit", {"max_rows_per_second": limit + poll}, index)
             if poll == 40:
-                self._change("limit", {"max_rows_per_second": None}, index)
+                self.lift_limit(index)
         return None
+
+    def lift_limit(self, index: Index) -> None:
+        self._change("limit", {"max_rows_per_second": None}, index)
 
     def _change(self, kind: str, request: Json, index: Index) -> Call:
         """Every other index is guarded by Tidemark-Seen, which makes late copies of these requests void."""
-        needs_a_header = kind != "limit" and index.name != f"index_{index.build}"
+        needs_a_header = index.name != f"index_{index.build}"
         guarded = index.build % 2 or needs_a_header
         while (call := self.call(kind, request, index.note() | (self._seen() if guarded else {}))).unknown:
             if not guarded:

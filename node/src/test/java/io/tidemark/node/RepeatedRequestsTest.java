@@ -88,8 +88,6 @@ class RepeatedRequestsTest {
         allAreRefused.run();
         assertThat(reused.get("/rows").column("n")).containsExactly("2");
 
-        // The next table has had no index, so requests for one are new to it.
-        sent.subList(1, 3).clear();
         send.apply(() -> reused.delete("")).ok();
         assertThat(api.post("/v1/tables", definition).invalid()).contains("late copy", "Tidemark-Request");
         tagged.post("/v1/tables", definition).ok();
@@ -138,10 +136,39 @@ class RepeatedRequestsTest {
         asSeenNow().post("/indexes", index).ok();
 
         assertThat(table.delete("/indexes/i").invalid()).contains("late copy", "Tidemark-Seen");
-        assertThat(table.post("/indexes/i/abort", "{}").invalid()).contains("late copy");
+        assertThat(table.post("/indexes/i/abort", "").invalid()).contains("late copy");
 
         assertThat(table.get("/indexes/i").ok().get("state").asText()).isEqualTo("building");
         asSeenNow().delete("/indexes/i").ok();
+    }
+
+    @Test
+    void noCopyOfABareSettingPutsItBackOrReachesTheNextTable() {
+        String index = "{'name': '%s', 'columns': ['n']}";
+        Api tagged = table.with("Tidemark-Request", "e".repeat(32));
+        List<Supplier<Api.Reply>> settings = List.of(
+                () -> table.post("/indexes/i/limit", "{'max_rows_per_second': 7}"),
+                () -> table.post("/input", "{'missing_columns': 'null'}"));
+        List<Supplier<Api.Reply>> others = List.of(
+                () -> tagged.post("/indexes", index.formatted("j")),
+                () -> table.post("/indexes/i/abort", ""),
+                () -> table.delete("/indexes/i"));
+        table.write("n\n1\n");
+        table.post("/indexes", index.formatted("i")).ok();
+        Stream.concat(settings.stream(), settings.stream())
+                .forEach(request -> request.get().ok());
+        table.post("/indexes/i/limit", "{'max_rows_per_second': 2}").ok();
+        table.post("/input", "{'missing_columns': 'refuse'}").ok();
+
+        settings.forEach(copy -> assertThat(copy.get().invalid()).contains("late copy", "Tidemark-Seen"));
+
+        others.forEach(request -> request.get().ok());
+        table.dropAsSeen();
+        create().write("n\n1\n");
+        asSeenNow().post("/indexes", index.formatted("i")).ok();
+        Stream.concat(settings.stream(), others.stream())
+                .forEach(copy -> assertThat(copy.get().invalid()).contains("late copy", "Tidemark-Seen"));
+        asSeenNow().post("/indexes/i/limit", "{'max_rows_per_second': 7}").ok();
     }
 
     @Test

@@ -1,7 +1,12 @@
 package io.tidemark.iceberg.write;
 
+import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
+import io.tidemark.engine.command.AlterTable;
+import io.tidemark.timeline.change.TableAltered;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Tells an Iceberg client's drop or creation from a late copy of an earlier one, which has the same bytes. If its name has
@@ -45,6 +50,20 @@ public record Challenges(Cookies cookies, Caller caller) implements Caller {
     public void confirmCreation(String name, int generation) {
         if (requestTag().isEmpty()) {
             require("create", name, String.valueOf(generation));
+        }
+    }
+
+    /** A change of properties has no requirement that a later one breaks. The cookie says what its sender has seen. */
+    void confirmSettings(BareRequests earlier, AlterTable command) {
+        TableAltered change = command.change();
+        String cookie = Cookies.PREFIX + "alter-" + earlier.table().name();
+        List<?> request = List.of(earlier.table().id(), new TreeMap<>(change.set()), change.removed(), requestTag());
+        if (earlier.mayBeLateCopy(request, 0, command)
+                && cookies.all(cookie).noneMatch(sight -> earlier.undoesNothingSince(sight, 0, command))) {
+            throw new Unconfirmed(
+                    "Cannot set these properties yet: an equal request came before, so this may be a late copy of it."
+                            + " Repeat it with the cookie of this reply or with a new Tidemark-Request. Nothing was changed.",
+                    cookie + "=" + earlier.sight(0) + "; Max-Age=10");
         }
     }
 

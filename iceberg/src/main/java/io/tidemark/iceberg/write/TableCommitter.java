@@ -177,7 +177,10 @@ public final class TableCommitter {
                 || !change.removed().isEmpty();
         if (append == null) {
             if (alters) {
-                server.execute(state, new AlterTable(change), sender.caller());
+                AlterTable command = new AlterTable(change);
+                new Challenges(sender.cookies(), sender.caller())
+                        .confirmSettings(server.bareRequestsTo(state), command);
+                server.execute(state, command, sender.caller());
             }
             return;
         }

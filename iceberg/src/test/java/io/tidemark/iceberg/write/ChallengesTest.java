@@ -108,6 +108,21 @@ class ChallengesTest {
     }
 
     @Test
+    void noLateCopyPutsAPropertyBack() {
+        Client client = new Client(true);
+        client.create();
+        for (String owner : List.of("ann", "bob", "ann", "bob", "ann")) {
+            String update = """
+                    {"requirements": [], "updates": [{"action": "set-properties", "updates": {"team": "%s"}}]}""".formatted(owner);
+            assertThat(client.send("POST", TABLES + "/t", update)).isEqualTo(200);
+            for (Supplier<Reply> copy : sent) {
+                assertThat(copy.get().status()).isLessThan(500);
+                assertThat(server.table("t").header().properties()).containsEntry("team", owner);
+            }
+        }
+    }
+
+    @Test
     void aLateCopyOfADropThatFoundNothingTakesNoTable() {
         assertThat(new Client(true).drop()).isEqualTo(404);
         assertThat(new Client(true).create()).isEqualTo(200);

@@ -67,7 +67,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         if (target.seen() == null) {
             new LateCopies(server, target.table()).checkIndexCreation(plan.name(), tag);
         }
-        long instant = target.execute(new CreateIndex(plan));
+        long instant = target.alter(List.of("create", plan.name(), request.texts("columns")), 0, new CreateIndex(plan));
         LOG.info("Index {} of table {} is planned at instant {}", plan.name(), Paths.table(exchange), instant);
         return view(exchange, plan.name());
     }
@@ -98,7 +98,8 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         }
         Target target = Target.of(server, exchange);
         long id = target.table().index(Paths.index(exchange)).id();
-        target.execute(new LimitIndex(id, request.integer(RATE, 1).orElse(NO_LIMIT)));
+        long rate = request.integer(RATE, 1).orElse(NO_LIMIT);
+        target.alter(List.of("limit", Paths.index(exchange), rate), id, new LimitIndex(id, rate));
         return view(exchange, Paths.index(exchange));
     }
 
@@ -108,7 +109,7 @@ record IndexRoutes(Server server, Scheduler scheduler) {
         if (target.seen() == null) {
             new LateCopies(server, target.table()).checkIndexEnd(index.name());
         }
-        target.execute(byId.apply(index.id()));
+        target.alter(List.of("end", name), index.id(), byId.apply(index.id()));
         return index;
     }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Lets a table's owner say what its input means. */
 record InputRoutes(Server server) {
@@ -56,7 +57,12 @@ record InputRoutes(Server server) {
             changes.putAll(InputProperties.expecting(table, areRefused(request.text("missing_columns"))));
         }
         if (!changes.isEmpty()) {
-            target.execute(new AlterTable(new TableAltered(null, changes, List.of())));
+            target.alter(
+                    Stream.of("guessed", "declare", "missing_columns")
+                            .map(request::value)
+                            .toList(),
+                    0,
+                    new AlterTable(new TableAltered(null, changes, List.of())));
         }
         return Views.of(server).table(server.table(Paths.table(exchange)));
     }

@@ -26,6 +26,11 @@ record LateCopies(Server server, TableState table) {
         return refusal("The name of " + subject + " has had an earlier drop", seen(table));
     }
 
+    TidemarkException refusalToAlter() {
+        return refusal(
+                "An equal request came before, and its table, index or setting may have changed since", seen(table));
+    }
+
     void checkIndexCreation(String name, Optional<String> tag) {
         if (table.findIndex(name).isPresent()) {
             return;

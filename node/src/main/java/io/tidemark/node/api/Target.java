@@ -1,13 +1,17 @@
 package io.tidemark.node.api;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Alteration;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.node.http.Exchange;
 import io.tidemark.timeline.state.TableState;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,11 @@ record Target(
     private static final Pattern FORM = Pattern.compile("([^:]+):([0-9]{1,18})");
 
     private record Sender(Exchange exchange, long seenInstant) implements Caller {
+        @Override
+        public Optional<String> requestTag() {
+            return new HttpCaller(exchange).requestTag();
+        }
+
         @Override
         public boolean waiting() {
             return exchange.clientWaiting();
@@ -60,6 +69,16 @@ record Target(
             server.refuseIfOvertaken(table, repeat, firstSeen);
         }
         return server.execute(table, seen instanceof Long instant ? command.asOf(() -> instant) : command, caller);
+    }
+
+    /** As {@link #execute}, for a change that a later one can override. See {@link BareRequests#mayBeLateCopy}. */
+    long alter(List<?> request, long indexId, Command command) {
+        if (seen == null
+                && server.bareRequestsTo(table)
+                        .mayBeLateCopy(List.of(request, caller.requestTag()), indexId, command)) {
+            throw new LateCopies(server, table).refusalToAlter();
+        }
+        return execute(command);
     }
 
     static void drop(Server server, Exchange exchange) {

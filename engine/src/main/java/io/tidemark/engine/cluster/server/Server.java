@@ -354,6 +354,10 @@ public final class Server implements AutoCloseable {
         forerunners.refuseLateCopy(tables.hosted(table.id()), requestId);
     }
 
+    public BareRequests bareRequestsTo(TableState table) {
+        return new BareRequests(host.node().store(), tables.hosted(table.id()).timeline(), table);
+    }
+
     public DropsByName dropsByName() {
         return dropsByName;
     }

@@ -1,0 +1,50 @@
+package io.tidemark.engine.cluster.server;
+
+import io.tidemark.engine.command.Alteration;
+import io.tidemark.engine.command.Command;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.timeline.log.Timeline;
+import io.tidemark.timeline.state.TableState;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What the first copy found of each alteration that does not say what its sender has seen. That stands in for
+ * {@code Tidemark-First-Seen}. The notes go by the table's name, since a copy may outlast its table.
+ *
+ * <pre>catalog/@bare/NAME/DIGEST = SUBJECT:INSTANT</pre>
+ */
+public record BareRequests(ObjectStore store, Timeline timeline, TableState table) {
+    /**
+     * Whether an equal request came before, and this one would reach another table or index than that did, or undo a later change.
+     *
+     * @param request has the same text in every copy
+     * @param indexId of the index that it has reached, or 0
+     */
+    public boolean mayBeLateCopy(List<?> request, long indexId, Command command) {
+        String note = "catalog/@bare/" + table.name() + "/"
+                + UUID.nameUUIDFromBytes(request.toString().getBytes(StandardCharsets.UTF_8));
+        return !store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))
+                && !undoesNothingSince(new String(store.get(note), StandardCharsets.UTF_8), indexId, command);
+    }
+
+    /** Names the subject and the present instant. */
+    public String sight(long indexId) {
+        return subject(indexId) + table.instant();
+    }
+
+    public boolean undoesNothingSince(String sight, long indexId, Command command) {
+        Matcher same = Pattern.compile(Pattern.quote(subject(indexId)) + "([0-9]{1,18})")
+                .matcher(sight);
+        return same.matches()
+                && !(command instanceof Alteration change
+                        && change.wouldUndoAnyAfter(Long.parseLong(same.group(1)), timeline));
+    }
+
+    private String subject(long indexId) {
+        return table.id() + "." + indexId + ":";
+    }
+}

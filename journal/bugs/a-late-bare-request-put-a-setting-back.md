@@ -1,0 +1,16 @@
+# A late copy of a request with no header put a setting back
+
+**Found by** the fix of [`history/06`](a-late-bare-request-undid-a-drop.md), which left it. A copy of `missing_columns: null` switched the guard of values off again. Others put back a build's limit or an Iceberg property, or made or dropped an index of the name's next table.
+
+**Cause.** Nothing remembered such a request, and the notes of dropped indexes went with their table.
+
+**Fix.** `BareRequests` notes the table, the index and the instant that the first copy found, under the table's name and a digest of the request. An equal request is then judged as if it had sent those in `Tidemark-First-Seen`. A repeat after a 503 passes, and so does one that changes nothing. Any other is refused with the header to send. Iceberg clients get a cookie, which stock ones return by themselves.
+
+Refusing every second change of a setting would have needed no notes, but it stops each script that raises a limit step by step.
+
+**Cost.** One put for each such request, and one small object for good. A script with no header that sets an earlier value again, or makes the same index on a table that it has made again, must send one. So must a repeat that comes after the log has been trimmed past its first attempt.
+
+**What is left.** A request whose first copy to arrive is the late one is a new request to every server. Its client never had an answer.
+
+**Tests.** `RepeatedRequestsTest.noCopyOfABareSettingPutsItBackOrReachesTheNextTable` and `ChallengesTest.noLateCopyPutsAPropertyBack`.
+The history check's operator already sent the header to drop an index whose name was used before. It now does so for that index's limits too. No judge changed.
