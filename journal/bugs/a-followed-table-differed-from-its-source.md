@@ -11,5 +11,5 @@
 | `caveats/07` | A transaction stamps its snapshot before it commits, so one time gave two answers. | A read of a time beyond the last snapshot's notes that time, as on our own tables, and later snapshots count as later. It costs one more look and one record, and needs level 5. | `FollowTest.aTimeKeepsItsSnapshotThoughATransactionWasStampedBeforeIt` |
 | `assumptions/11` | The request to a Hive metastore never named the chosen catalog. | It does. No real metastore was tried. | `HiveMetastoreTest` |
 
-A new spelling would unmatch every escaped path that a table already has, and the mending would index them again and expire its history. So only tables whose following begins at level 5 get it. An older one is still mended by the comparison, or can be followed anew.
+A new spelling would unmatch every escaped path that a table already has, and the mending would index them again and expire its history. So at first only tables whose following began at level 5 got it. [Older ones](an-older-delta-table-confused-two-spellings.md) came later.
 For `caveats/07` we considered the time of the last look that lacked a snapshot. That would move nearly every snapshot away from its own stamp.

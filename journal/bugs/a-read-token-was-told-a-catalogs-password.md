@@ -11,7 +11,8 @@ A test of that fix still found secrets in the log, where PostgreSQL's driver and
 It also had a catalog repeat the `Authorization` header, with a token that we never see. What follows `Bearer` or `Basic` is now masked too.
 
 The next test showed that this took every header for a secret, so `X-Api-Version=1` masked each 1 in the log. Only headers with a secret's name count now, and the log spares values of under six characters.
-In a refused login, any long word with a digit is masked as well. An issued token with no digit, repeated with no `Bearer`, would still pass.
+In a refused login, any long word with a digit is masked as well. An issued token with no digit, repeated with no `Bearer`, still passed.
+So `IssuedSecrets` now takes every token and key from the catalog's own replies, and they are masked by value while a client holds them. `noErrorRepeatsAnIssuedTokenWhateverItLooksLike` leaked in all three cases before.
 
 **Cost.** Such a message no longer shows the address. It still names the catalog.
 

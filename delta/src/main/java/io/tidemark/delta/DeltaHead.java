@@ -1,8 +1,11 @@
 package io.tidemark.delta;
 
+import io.tidemark.engine.source.SourceFile;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
+import io.tidemark.store.Locations;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
@@ -16,10 +19,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table's latest version in the engine's terms. A snapshot's id is its version. */
 final class DeltaHead implements SourceHead {
+    /** Writers escape none of these. */
+    private static final Pattern PLAIN_PATH = Pattern.compile("[\\w./=-]*");
+
+    /** Delta's writers give a field this name in a file only if that is its physical one. */
+    private static final Pattern OWN_NAME = Pattern.compile("col-[0-9a-f-]{36}|element|item|key|value");
+
     private final DeltaLog log;
     private final DeltaLog.Latest latest;
     private final List<Commit> commits;
@@ -29,6 +41,7 @@ final class DeltaHead implements SourceHead {
     private final NavigableMap<Long, Schema> schemas = new TreeMap<>();
 
     private final Set<Integer> displacedIds = new HashSet<>();
+    private final Set<String> unreadableLately = new HashSet<>();
     private volatile @Nullable Long oldestVersion;
 
     /** @param commits those that a follower may take one by one, up to the latest */
@@ -46,7 +59,9 @@ final class DeltaHead implements SourceHead {
         Schema previous = state.schema();
         for (Commit commit : commits) {
             if (commit.version() > followed && commit.metadata() instanceof Commit.Metadata metadata) {
-                Schema schema = log.table().reading(metadata::columns).schema();
+                DeltaSchema columns = log.table().reading(metadata::columns);
+                Schema schema = columns.schema();
+                unreadableLately.addAll(columns.unreadable().keySet());
                 if (metadata.mapping().equals("none")) {
                     NameHistory.displaced(previous.columns(), schema.columns()).forEach(displacedIds::add);
                 }
@@ -148,6 +163,12 @@ final class DeltaHead implements SourceHead {
     }
 
     @Override
+    public Set<String> unreadableLately() {
+        return Stream.concat(unreadableLately.stream(), unreadable().keySet().stream())
+                .collect(Collectors.toSet());
+    }
+
+    @Override
     public boolean widens(Type from, Type to) {
         return switch (to) {
             case Type.Primitive.DOUBLE -> from == Type.Primitive.INT;
@@ -222,6 +243,45 @@ final class DeltaHead implements SourceHead {
     @Override
     public boolean stillHas(SourceSnapshot followed) {
         return commits.getFirst().version() <= followed.id();
+    }
+
+    /** A restore can bring back a field's id, which alone finds it in a file that was converted from Iceberg. */
+    @Override
+    public boolean bindsAsAt(SourceSnapshot followed) {
+        return !latest.metadata().mapping().equals("id")
+                || (commits.getFirst().version() <= followed.id() + 1
+                        && commits.stream()
+                                .noneMatch(commit -> commit.version() > followed.id() && commit.replacesTheTable()));
+    }
+
+    @Override
+    public boolean mayBindOtherwise(FieldNames bound) {
+        return !bound.byColumnId().values().stream().allMatch(OWN_NAME.asMatchPredicate());
+    }
+
+    @Override
+    public boolean confusesSpellingsOf(String location) {
+        return !names.exactPaths()
+                && !PLAIN_PATH
+                        .matcher(location.replace(log.table().place(), ""))
+                        .matches();
+    }
+
+    @Override
+    public Optional<SourceHead> withExactPaths(int level) {
+        return names.withExactPaths(level).map(exact -> new DeltaHead(log, latest, commits, exact));
+    }
+
+    @Override
+    public long inexactSpellingOf(SourceFile entry) {
+        return FileAction.withoutEscapes(entry.provenance().spelling());
+    }
+
+    /** A folder outside the table's may be another mount. */
+    @Override
+    public Optional<String> witnessFor(String location) {
+        return Optional.of(log.table().commit(current().id()))
+                .filter(_ -> location.startsWith(log.table().place()) || Locations.isS3Uri(location));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Adds Delta tables to the sources that a node can follow. They need no catalog, only an allowed place. */
@@ -61,6 +62,11 @@ public final class DeltaSources implements Sources {
         }
         DeltaLayout parsed = DeltaLayout.parse(layout);
         return new DeltaReader(new TableFolder(parsed.place(), policy, store, threads, cache), parsed);
+    }
+
+    @Override
+    public Optional<OverwriteWatch> watch(SourceName name) {
+        return name.delta() ? Optional.empty() : catalogs.watch(name);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.delta;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.timeline.state.Provenance;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionValues by stored name. A removal need not have them.
  */
 record FileAction(
-        URI path,
+        @JsonDeserialize(converter = LoggedPaths.class) URI path,
         @Nullable Map<String, String> partitionValues,
         long size,
         @Nullable StoredVector deletionVector) {
@@ -67,6 +68,10 @@ record FileAction(
                 ? KeyHash.of(escapedPath().getBytes(StandardCharsets.UTF_8))
                 : 0;
         return 2 * escapes + (TableFolder.isAbsolute(path) ? 1 : 0);
+    }
+
+    static long withoutEscapes(long spelling) {
+        return spelling & 1;
     }
 
     /** By column id. Empty text stands for null, as it does in the log. */

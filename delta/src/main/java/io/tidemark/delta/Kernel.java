@@ -1,5 +1,6 @@
 package io.tidemark.delta;
 
+import io.delta.kernel.data.ColumnarBatch;
 import io.delta.kernel.data.FilteredColumnarBatch;
 import io.delta.kernel.defaults.engine.DefaultExpressionHandler;
 import io.delta.kernel.defaults.engine.DefaultFileSystemClient;
@@ -9,6 +10,7 @@ import io.delta.kernel.engine.ExpressionHandler;
 import io.delta.kernel.engine.FileSystemClient;
 import io.delta.kernel.engine.JsonHandler;
 import io.delta.kernel.engine.ParquetHandler;
+import io.delta.kernel.expressions.Predicate;
 import io.delta.kernel.internal.actions.AddFile;
 import io.delta.kernel.internal.fs.Path;
 import io.delta.kernel.internal.lang.Lazy;
@@ -19,6 +21,7 @@ import io.delta.kernel.internal.replay.ProtocolMetadataLogReplay;
 import io.delta.kernel.internal.snapshot.LogSegment;
 import io.delta.kernel.internal.snapshot.SnapshotManager;
 import io.delta.kernel.internal.util.FileNames;
+import io.delta.kernel.types.StructType;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
 import io.tidemark.store.ObjectInfo;
@@ -87,7 +90,14 @@ record Kernel(TableFolder table, LogListing log, KernelParquet parquet) implemen
 
     @Override
     public JsonHandler getJsonHandler() {
-        return new DefaultJsonHandler(new KernelFiles(table, log));
+        return new DefaultJsonHandler(new KernelFiles(table, log)) {
+            @Override
+            public CloseableIterator<ColumnarBatch> readJsonFiles(
+                    CloseableIterator<FileStatus> files, StructType schema, Optional<Predicate> hint)
+                    throws IOException {
+                return super.readJsonFiles(files, schema, hint).map(LoggedPaths::markedIn);
+            }
+        };
     }
 
     @Override

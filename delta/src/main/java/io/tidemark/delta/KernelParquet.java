@@ -14,6 +14,7 @@ import io.delta.kernel.internal.util.VectorUtils;
 import io.delta.kernel.types.ArrayType;
 import io.delta.kernel.types.DataType;
 import io.delta.kernel.types.MapType;
+import io.delta.kernel.types.StructField;
 import io.delta.kernel.types.StructType;
 import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.DataFileStatus;
@@ -118,9 +119,12 @@ record KernelParquet(TableFolder table, LogListing log, int share, int shares) i
             case StructType struct -> {
                 Map<Integer, @Nullable Object> fields = new HashMap<>();
                 for (Object field : ((Map<?, ?>) value).values()) {
+                    StructField declared = struct.at(fields.size());
                     fields.put(
                             fields.size(),
-                            forKernel(field, struct.at(fields.size()).getDataType()));
+                            field instanceof String text && declared.getName().equals("path")
+                                    ? LoggedPaths.marked(text)
+                                    : forKernel(field, declared.getDataType()));
                 }
                 yield new GenericRow(struct, fields);
             }

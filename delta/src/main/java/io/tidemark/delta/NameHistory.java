@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * @param tableId Delta's, which a replacement changes
  * @param meanings by the first version that had them: the ids of the fields, by their paths
  * @param dropped by id, the types of the fields that only retained versions have. Earlier releases kept none.
- * @param exactPaths whether the table's files are told apart by their escapes too, which is fixed when its following begins
+ * @param exactPaths whether the table's files are told apart by their escapes too
  */
 record NameHistory(
         String tableId,
@@ -43,6 +43,13 @@ record NameHistory(
 
     static NameHistory ofNewTable(int level) {
         return new NameHistory("", Collections.emptyNavigableMap(), Map.of(), level >= LEVEL_OF_EXACT_PATHS);
+    }
+
+    /** Empty if it has them already, or cannot yet. */
+    Optional<NameHistory> withExactPaths(int level) {
+        return exactPaths || level < LEVEL_OF_EXACT_PATHS
+                ? Optional.empty()
+                : Optional.of(new NameHistory(tableId, meanings, dropped, true));
     }
 
     /**

@@ -6,7 +6,6 @@ import io.delta.kernel.internal.deletionvectors.DeletionVectorStoredBitmap;
 import io.tidemark.engine.source.SourceFile;
 import io.tidemark.store.Slice;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +29,7 @@ record StoredVector(
     SourceFile entry(TableFolder table, SourceFile data) {
         String location = switch (storageType) {
             case DeletionVectorDescriptor.INLINE_DV_MARKER -> INLINE + pathOrInlineDv;
-            case DeletionVectorDescriptor.PATH_DV_MARKER -> table.locate(URI.create(pathOrInlineDv));
+            case DeletionVectorDescriptor.PATH_DV_MARKER -> table.locate(LoggedPaths.uriOf(pathOrInlineDv));
             default -> KernelFiles.locate(table, descriptor().getAbsolutePath(KernelFiles.ROOT));
         };
         Slice blob = new Slice(location, Objects.requireNonNullElse(offset, 0), sizeInBytes);

@@ -44,7 +44,8 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
     }
 
     /** Takes a path as the log has it. Spark ignores its doubled slashes, even on S3. */
-    String locate(URI path) {
+    String locate(URI logged) {
+        URI path = LoggedPaths.unmarked(logged);
         String plain = Objects.requireNonNull(path.normalize().getPath(), () -> path + " is not a path");
         if (!isAbsolute(path)) {
             return below(plain);
@@ -70,7 +71,7 @@ record TableFolder(String place, ImportPolicy policy, ObjectStore store, Schedul
     /** They all lie in one folder, however a checkpoint spells that. */
     String sidecar(String path) {
         return below(LOG + "/" + FileNames.SIDECAR_DIRECTORY + "/"
-                + URI.create(nameOf(path)).getPath());
+                + LoggedPaths.unmarked(URI.create(nameOf(path))).getPath());
     }
 
     /** The log's numbered files, from a name on. Pages are fetched as the stream is used. */

@@ -18,6 +18,7 @@ import io.tidemark.engine.cluster.server.NewFollowers;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.CreateIndex;
+import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -30,6 +31,7 @@ import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.format.schema.Type;
 import io.tidemark.store.ImportPolicy;
@@ -39,6 +41,7 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceName;
@@ -67,6 +70,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -281,6 +285,144 @@ class DeltaFollowingTest {
         commit(action("remove", "%C3%BC"));
         assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
         assertThat(server.source("t").differsFrom(2)).contains(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, ü, %C3%BC", "4, %C3%BC, ü", "5, ü, %C3%BC", "5, %C3%BC, ü", "5, x%3D1, x=1"})
+    void aTableThatBeganBelowLevelFiveTellsTwoSpellingsApartToo(int later, String added, String other) {
+        whileStopped(() -> level = 4);
+        Stream.of("ü", "x=1").forEach(name -> write(name, 3));
+        commit(action("add", added));
+        follow();
+        level = later;
+        await().until(() -> server.table("t").header().level() == later);
+        followedVersions();
+        commit(action("remove", other));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
+        assertThat(server.table("t").files().nextId())
+                .as("no file was taken in again")
+                .isEqualTo(2);
+        commit(action("add", other));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3, 3);
+        commit(action("remove", added));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
+        assertThat(server.source("t").differsFrom(4)).contains(false);
+        assertThat(followedVersions()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Depot Name=Hull/b", "a:b=1/b", "100%=1/b", "n#=[1]{\u00a0}|^/b"})
+    void aPathThatIsNoUriIsTakenAsItStands(String path) {
+        follow();
+        write(path, 3);
+        commit(action("add", path));
+        assertThat(column("id")).containsExactlyInAnyOrder(0, 1, 2, 3);
+        assertThat(server.source("t").differsFrom(1)).contains(false);
+        checkpoint(List.of("a", path), false);
+        commit(action("remove", "Depot%20Name=Hull/b"));
+        assertThat(column("id")).hasSize(4);
+        assertThat(server.source("t").differsFrom(2)).contains(false);
+        commit(action("remove", path));
+        assertThat(column("id")).hasSize(3);
+        assertThat(server.source("t").differsFrom(3)).contains(false);
+    }
+
+    @Test
+    void aRestoreBringsBackAColumnThatAConvertedFileHasUnderAnotherName() {
+        String kept = """
+                {"name":"seen","type":"timestamp","metadata":{"delta.columnMapping.id":2}}""";
+        String dropped = """
+                {"name":"id","type":"integer","metadata":{"delta.columnMapping.id":1,"delta.columnMapping.physicalName":"col-1"}},""";
+        Function<String, String> mapped =
+                fields -> metadata("first", "{\"type\":\"struct\",\"fields\":[" + fields + "]}")
+                        .replace("\"configuration\":{}", "\"configuration\":{\"delta.columnMapping.mode\":\"id\"}");
+        commit(mapped.apply(kept));
+        follow();
+        commit(operation("RESTORE"), mapped.apply(dropped + kept));
+        assertThat(column("id")).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aReplacementThatCleansTheFollowedCommitAwayIsFollowed() {
+        version--;
+        commit(protocol("", ""), metadata("earlier"), action("add", "a"));
+        follow();
+        write("b", 3);
+        whileStopped(() -> {
+            commit(operation("CREATE OR REPLACE TABLE"), metadata("first"), action("remove", "a"), action("add", "b"));
+            checkpoint(List.of("b"), false);
+            cleanLog();
+        });
+        assertThat(column("id")).containsExactly(3);
+    }
+
+    @Test
+    void aTableThatWasEmptiedAndVacuumedGetsItsIndex() {
+        follow();
+        commit(action("remove", "a"));
+        store.delete(List.of(PLACE + "a"));
+        followedVersions();
+        build("id", List.of());
+        assertThatThrownBy(() -> server.source("t").instantOf(0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+    }
+
+    @Test
+    void aRepairThatAVacuumOvertakesFindsNoDamage() {
+        follow();
+        write("b", 3);
+        commit(action("remove", "a"), action("add", "b"));
+        store.delete(List.of(PLACE + "a"));
+        // With trust it does not catch up first, so it is as if the vacuum had come just after that.
+        server.execute("t", new Repair(List.of(), true, false));
+        assertThat(column("id")).containsExactly(3);
+    }
+
+    /** A cubic match would take many minutes. */
+    @Test
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aFileOfThousandsOfColumnsIsBound() {
+        List<Column> columns = IntStream.range(0, 5_000)
+                .mapToObj("the_feature_with_the_number_%d"::formatted)
+                .map(name -> new Column(DeltaSchema.idOf(DeltaSchema.ROOT_ID, name), name, Type.Primitive.INT, false))
+                .toList();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        new ParquetWriter(columns, bytes).finish("wide");
+        store.put(PLACE + "wide", bytes.toByteArray());
+        SourceFile file = new SourceFile(PLACE + "wide", 0, 0, new Provenance(0, ""), Map.of(), null);
+        SourceReader reader = sources(store).reader(new DeltaLayout(PLACE, null, true).text(), store, scheduler, cache);
+        assertThat(reader.inspect(file, new Schema(columns, List.of())).rows()).isZero();
+    }
+
+    @Test
+    void aColumnThatWasJustAddedCanBeIndexed() {
+        follow();
+        commit(metadata("first", withField("long")));
+        build("scan.time", List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "scan.time, variant, false",
+        "scan, variant, false",
+        "scan, integer, false",
+        "scan, variant, true",
+        "scan, integer, true"
+    })
+    void anIndexLeavesOutAnIncludedFieldWhosePlaceHasSomethingElse(String path, String type, boolean droppedSince) {
+        commit(metadata("first", withField("long")));
+        follow();
+        build("id", List.of("scan.time"));
+        whileStopped(() -> {
+            commit(metadata(
+                    "first",
+                    path.equals("scan")
+                            ? SCHEMA.replace("]}", ",{\"name\":\"scan\",\"type\":\"" + type + "\"}]}")
+                            : withField(type)));
+            commit(droppedSince ? metadata("first") : madeAt(1));
+        });
+        followedVersions();
+        assertThat(server.table("t").index("index").spec().included()).isNull();
     }
 
     @Test
@@ -646,6 +788,13 @@ class DeltaFollowingTest {
         new NewFollowers(node, server).create("t", SourceName.ofDelta(PLACE), Retention.DEFAULT, Caller.PRESENT);
     }
 
+    private void build(String column, List<String> include) {
+        server.execute(
+                "t", new CreateIndex(new IndexPlanned("request", "index", List.of(column), Layout.SORTED, 0, include)));
+        await().atMost(Duration.ofSeconds(40))
+                .until(() -> server.table("t").index("index").ready());
+    }
+
     private List<Object> column(String name) {
         server.source("t").catchUp();
         List<Object> values = new ArrayList<>();
@@ -745,6 +894,10 @@ class DeltaFollowingTest {
     private static String withField(String type) {
         return SCHEMA.replace("]}", """
                 ,{"name":"scan","type":{"type":"struct","fields":[{"name":"time","type":"%s"}]}}]}""".formatted(type));
+    }
+
+    private static String operation(String name) {
+        return "{\"commitInfo\":{\"operation\":\"" + name + "\"}}";
     }
 
     private static String madeAt(long millis) {

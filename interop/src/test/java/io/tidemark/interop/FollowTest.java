@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -780,10 +781,11 @@ class FollowTest {
         assertThat(lookUp("id", 21, Read.latest())).hasSize(1);
     }
 
-    @Test
-    void repairTakesARestoredFileInAgainWithItsDeletes() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"20000, false", "20000, true", "5, true"})
+    void repairTakesARestoredFileInAgainWithItsDeletes(int rows, boolean neededFirst) throws Exception {
         create(2);
-        DataFile large = files.data(IntStream.range(0, 20_000)
+        DataFile large = files.data(IntStream.range(0, rows)
                 .mapToObj(id -> new Object[] {
                     id,
                     UUID.nameUUIDFromBytes(new byte[] {(byte) id, (byte) (id >> 8)})
@@ -793,10 +795,20 @@ class FollowTest {
                 .toList());
         source.newAppend().appendFile(large).commit();
         upsert(large, 1);
-        follow();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        if (!neededFirst) {
+            buildIndexes();
+        }
         Path path = Path.of(large.location().replaceFirst("^file:(//)?", ""));
         Files.move(Files.copy(path, path.resolveSibling("backup")), path, StandardCopyOption.REPLACE_EXISTING);
+        if (neededFirst) {
+            upsert(large, 2);
+            assertFails(ErrorCode.NOT_READY, "repair", () -> cluster.scan(name));
+        }
         cluster.command("repair", name);
+        if (neededFirst) {
+            buildIndexes();
+        }
         check();
     }
 
@@ -1794,6 +1806,42 @@ class FollowTest {
                 .commit();
         append(20, 21, "north");
         check();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest", "manifest of the same length", "list"})
+    void aScanAloneNoticesWhatWasOverwritten(String what) throws IOException {
+        create(2);
+        // Appends of one row each, until two are alike. Only the last is committed.
+        List<Path> paths = new ArrayList<>();
+        Map<Long, Integer> bySize = new HashMap<>();
+        Integer twin = null;
+        for (int id = 0; twin == null; id++) {
+            var transaction = source.newTransaction();
+            transaction
+                    .newFastAppend()
+                    .appendFile(files.data(rows(id, id + 1, "north")))
+                    .commit();
+            var snapshot = transaction.table().currentSnapshot();
+            paths.add(Path.of(
+                    what.equals("list")
+                            ? snapshot.manifestListLocation()
+                            : snapshot.dataManifests(source.io()).getFirst().path()));
+            twin = bySize.put(what.contains("length") ? Files.size(paths.getLast()) : 0, id);
+            if (twin != null) {
+                transaction.commitTransaction();
+            }
+        }
+        String other = twin.toString();
+        follow();
+        check();
+        Files.move(paths.get(twin), paths.getLast(), StandardCopyOption.REPLACE_EXISTING);
+
+        await().ignoreExceptionsMatching(e -> e.getMessage().contains("overwritten a manifest"))
+                .atMost(Duration.ofSeconds(20))
+                .untilAsserted(() -> assertThat(cluster.scan(name))
+                        .extracting(List::getFirst)
+                        .containsExactly(other));
     }
 
     @Test

@@ -11,11 +11,18 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.client.IndexDefinition;
 import io.tidemark.client.Match;
 import io.tidemark.client.Read;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.iceberg.follow.CatalogPlaces;
 import io.tidemark.interop.source.RestCatalogServer;
 import io.tidemark.interop.source.SourceFiles;
 import io.tidemark.minio.MinioServer;
+import io.tidemark.store.FolderStore;
+import io.tidemark.store.ImportPolicy;
+import io.tidemark.timeline.state.SourceName;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -27,6 +34,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.apache.hadoop.hive.metastore.api.GetTableRequest;
 import org.apache.hadoop.hive.metastore.api.GetTableResult;
 import org.apache.hadoop.hive.metastore.api.NoSuchObjectException;
@@ -51,6 +59,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stand-ins for Glue, S3 Tables, a Hive metastore and a catalog that vends credentials. */
@@ -213,6 +222,37 @@ class RealCatalogsTest {
                 .hasMessageContaining("writes and cleans");
     }
 
+    @ParameterizedTest
+    @CsvSource({"inner, /t, /t/v2", "outer, /t/data, /t"})
+    void aWorkerDoesWithoutADroppedTablesCredentials(String bucket, String first, String second) throws IOException {
+        otherS3.createBucket(bucket);
+        withPlacesOfAServerAndAWorker((server, worker) -> {
+            catalog.vend(Map.of("config", revokedAccess()));
+            String denied = fileOfNewTable(bucket + "1", "s3://" + bucket + first, server);
+            assertThatThrownBy(() -> worker.get(denied)).hasMessageContaining(denied);
+            try (RESTCatalog lake = StockClients.connect("lake", catalog.uri(), Map.of())) {
+                lake.dropTable(TableIdentifier.of("db", bucket + "1"), false);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            catalog.vend(Map.of("config", access(otherS3)));
+            String file = fileOfNewTable(bucket + "2", "s3://" + bucket + second, server);
+            await().ignoreExceptions().until(() -> worker.get(file).length > 0);
+        });
+    }
+
+    @Test
+    void aDenialOfVendedCredentialsNamesItsFileAsThatOfOwnOnesDoes() throws IOException {
+        otherS3.createBucket("denying");
+        catalog.vend(Map.of("config", revokedAccess()));
+        withPlacesOfAServerAndAWorker((server, worker) -> {
+            String file = fileOfNewTable("denying", "s3://denying/t", server);
+            assertThatThrownBy(() -> worker.get(file))
+                    .isInstanceOf(DamagedObjectException.class)
+                    .hasMessageContaining("denied");
+        });
+    }
+
     @Test
     void vendedCredentialsReachEveryNodeAndAreRenewedWhenTheyFail() {
         otherS3.createBucket("closed");
@@ -229,6 +269,36 @@ class RealCatalogsTest {
                         Map.of("prefix", "s3://", "config", revoked))));
         await().ignoreExceptions().until(() -> cluster.client.follow("t", "trusted", "db.vended", null) != null);
         appendAndFind();
+    }
+
+    private static void withPlacesOfAServerAndAWorker(BiConsumer<CatalogPlaces, CatalogPlaces> test)
+            throws IOException {
+        var catalogs = Map.of("trusted", Map.of("type", "rest", "uri", catalog.uri(), "tidemark.allow-places", "true"));
+        ImportPolicy none = new ImportPolicy(List.of(), List.of());
+        try (SystemScheduler scheduler = new SystemScheduler();
+                FolderStore store = new FolderStore(Files.createTempDirectory(folder, "notes"));
+                CatalogPlaces server = new CatalogPlaces(store, catalogs, none, scheduler);
+                CatalogPlaces worker = new CatalogPlaces(store, catalogs, none, scheduler)) {
+            test.accept(server, worker);
+        }
+    }
+
+    private static String fileOfNewTable(String name, String location, CatalogPlaces server) {
+        create(name, location, otherS3);
+        server.note(
+                new SourceName("trusted", "db." + name),
+                ((HasTableOperations) source).operations().current());
+        return source.currentSnapshot()
+                .addedDataFiles(source.io())
+                .iterator()
+                .next()
+                .location();
+    }
+
+    private static Map<String, String> revokedAccess() {
+        Map<String, String> revoked = new HashMap<>(access(otherS3));
+        revoked.put("s3.access-key-id", "revoked");
+        return revoked;
     }
 
     private static void appendAndFind() {

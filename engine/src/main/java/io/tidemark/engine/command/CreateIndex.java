@@ -8,7 +8,7 @@ import io.tidemark.timeline.state.TableState;
 public record CreateIndex(IndexPlanned plan) implements Alteration {
     @Override
     public long run(Leadership leader) {
-        return leader.builds().plan(plan.withDefaultLayout());
+        return leader.follower().withCurrentColumns(() -> leader.builds().plan(plan.withDefaultLayout()));
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.tidemark.engine.command;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.repair.AbsentStores;
 import io.tidemark.engine.repair.FileRepair;
@@ -43,9 +45,7 @@ public record Repair(
             if (!giveUp.isEmpty()) {
                 new GiveUp(leader.term(), trust).of(giveUp);
             }
-            if (!trust && leader.term().state().following() != null) {
-                leader.follower().retakeChangedFiles(timeout().dividedBy(2));
-            }
+            boolean stuck = !trust && leader.term().state().following() != null && !catchesUp(leader);
             List<DamagedObjectException> left = new LivenessRepair(leader.term()).mend();
             leader.jobs().separateTwins(Effort.REQUESTED);
             repair.accept(
@@ -55,11 +55,27 @@ public record Repair(
                     left.stream().map(DamagedObjectException::location).collect(Collectors.toSet()),
                     leader.jobs()::whileFolded);
             LivenessRepair.requireNone(left);
+            if (stuck) {
+                leader.follower().retakeChangedFiles(timeout().dividedBy(2));
+            }
             new LostReceipts(leader.term()).requireNone();
         } finally {
             leader.jobs().afterRepair();
         }
         return leader.term().state().instant();
+    }
+
+    /** The follower may need a file that has a digest, and so has yet to be accepted. */
+    private boolean catchesUp(Leadership leader) {
+        try {
+            leader.follower().retakeChangedFiles(timeout().dividedBy(2));
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.NOT_READY) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     @Override

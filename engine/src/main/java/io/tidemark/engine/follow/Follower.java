@@ -26,10 +26,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +60,7 @@ public final class Follower {
     private static final Duration LONGEST_WAIT_FOR_A_WORKER = Duration.ofSeconds(10);
     private static final Duration LONGEST_WAIT_FOR_AN_INDEX = Duration.ofMinutes(5);
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
+    private static final Duration WAIT_FOR_COLUMNS = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
 
     /** Those who follow a large table ask for its indexes next. */
@@ -85,9 +88,12 @@ public final class Follower {
     private @Nullable Stuck stuck;
 
     private volatile long caughtUpNanos;
-    private volatile boolean retakeWanted;
+    private final AtomicInteger retakesWanted = new AtomicInteger();
     private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
     private volatile boolean firstDeletesWanted;
+
+    /** What made it stuck may have been mended since. */
+    private final AtomicBoolean repaired = new AtomicBoolean();
 
     /** Callers that have missed a file while the table lacks its first deletes. Only a new take-in shows whether it was removed. */
     private final AtomicInteger awaitingANewBeginning = new AtomicInteger();
@@ -96,6 +102,7 @@ public final class Follower {
     private volatile boolean newBeginningWanted;
 
     private long takenInNanos;
+    private boolean triedExactPaths;
     private volatile long polledNanos;
     private volatile boolean lookFailed;
     private volatile boolean unnamed;
@@ -228,6 +235,43 @@ public final class Follower {
         awaitRun(patience);
     }
 
+    /**
+     * Runs a step once the table has the source's columns, without waiting for its files. If the source cannot tell in time, the known
+     * columns serve, but a step that they refuse is {@code refused} and not {@code invalid}.
+     */
+    public long withCurrentColumns(LongSupplier step) {
+        if (term.state().following() == null) {
+            return step.getAsLong();
+        }
+        CompletableFuture<Boolean> current = term.scheduler().fork(this::awaitColumns);
+        term.scheduler().awaitDone(current, WAIT_FOR_COLUMNS);
+        boolean known = current.state() == Future.State.SUCCESS && current.resultNow();
+        try {
+            return step.getAsLong();
+        } catch (TidemarkException e) {
+            throw known || e.code() != ErrorCode.INVALID
+                    ? e
+                    : ErrorCode.REFUSED.error(behind("its columns may have changed. " + e.getMessage()), e);
+        }
+    }
+
+    private boolean awaitColumns() {
+        SourceHead head = term.node().sources().look(following().source()).seenBy(term.state());
+        BooleanSupplier taken = () -> head.schema().equals(term.state().schema())
+                && head.displacedIds().isEmpty();
+        if (taken.getAsBoolean()) {
+            return true;
+        }
+        CompletableFuture<Reached> run = runs.next();
+        while (!term.scheduler().awaitDone(run, CHECK_INTERVAL)
+                && term.lifetime().alive()) {
+            if (taken.getAsBoolean()) {
+                return true;
+            }
+        }
+        return run.state() == Future.State.SUCCESS || taken.getAsBoolean();
+    }
+
     /** An index is of no use while reads wait for what has piled up during its build. */
     private void workOffBacklog() {
         term.lifetime().attempt("Catching up with " + following().source(), () -> {
@@ -239,7 +283,7 @@ public final class Follower {
 
     private boolean awaitsIndex() {
         return following().unappliedKey() instanceof List<Integer> key
-                && IndexedDeletes.willServe(term.state(), Set.of(key));
+                && IndexedDeletes.willServeBeforeReady(term.state(), Set.of(key));
     }
 
     private Reached awaitRun(Duration patience) {
@@ -300,7 +344,8 @@ public final class Follower {
 
     /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
     public void retakeChangedFiles(Duration patience) {
-        retakeWanted = true;
+        retakesWanted.incrementAndGet();
+        repaired.set(true);
         catchUp(patience);
     }
 
@@ -345,7 +390,7 @@ public final class Follower {
     private Reached followAndReport() {
         long startNanos = term.scheduler().nanoTime();
         try {
-            SourceHead head = reachCurrent();
+            SourceHead head = withExactPaths(reachCurrent());
             report(null);
             if (Following.lacksDeletes(term.state())) {
                 hasBacklog = true;
@@ -373,10 +418,26 @@ public final class Follower {
         }
     }
 
+    /** A table that cannot get them is still followed rightly, at a higher cost, so a term tries once. */
+    private SourceHead withExactPaths(SourceHead head) {
+        if (triedExactPaths
+                || checks.isRunning()
+                || !(head.withExactPaths(term.state().header().level()).orElse(null) instanceof SourceHead exact)) {
+            return head;
+        }
+        triedExactPaths = true;
+        return term.lifetime()
+                        .attempt(
+                                "Learning the paths of " + following().source(),
+                                () -> Objects.requireNonNull(mirror).respell(exact))
+                ? exact
+                : head;
+    }
+
     /** The source's cleanup may take the files of what was its current snapshot, or an old part of its log, so a failure counts only if it stays. */
     private SourceHead reachCurrent() {
         SourceHead head = look();
-        if (stuck instanceof Stuck last) {
+        if (!repaired.getAndSet(false) && stuck instanceof Stuck last) {
             Duration pause = last.cost.plus(last.snapshotId == head.current().id() ? PAUSE_WHILE_STUCK : Duration.ZERO);
             if (term.scheduler().since(last.sinceNanos).compareTo(pause) < 0) {
                 throw last.error;
@@ -444,7 +505,7 @@ public final class Follower {
             term.record(new SchemaFollowed(head.schema()));
         }
         note(notes);
-        new NestedIncludes(term).leaveOut();
+        new NestedIncludes(term, head).leaveOut();
         if (mirror == null) {
             mirror = new Mirror(term, room, outdated);
         }
@@ -465,6 +526,14 @@ public final class Follower {
             if (!due || awaitsIndex()) {
                 return;
             }
+        }
+        // First, since a later snapshot's deletes may need a read of those files.
+        int retakes = retakesWanted.get();
+        if (retakes > 0) {
+            mirror.retakeChangedFiles(head);
+            retakesWanted.addAndGet(-retakes);
+        }
+        if (Following.lacksDeletes(term.state())) {
             mirror.applyFirstDeletes(head);
         }
         if (withLostDeletes.get() instanceof Set<Long> ids) {
@@ -482,10 +551,6 @@ public final class Follower {
         }
         outdated.expire();
         reusedNames.settle(head);
-        if (retakeWanted) {
-            retakeWanted = false;
-            mirror.retakeChangedFiles(head);
-        }
     }
 
     /** An index knows its field by the id, so it fails as after a drop, and does not pass to the field that gets that id. */

@@ -102,9 +102,19 @@ final class IndexedDeletes implements TableSource {
 
     /** Whether none can yet, and one that will is being built at full speed. */
     static boolean willServe(TableState state, Set<List<Integer>> keys) {
-        return !canServe(state, keys)
-                && state.indexes().values().stream()
-                        .anyMatch(index -> index.building() && index.maxRowsPerSecond() == 0 && covers(keys, index));
+        return coming(state, keys).findAny().isPresent();
+    }
+
+    /** An index becomes ready only after the first deletes, so they can wait for no other kind. */
+    static boolean willServeBeforeReady(TableState state, Set<List<Integer>> keys) {
+        return coming(state, keys).anyMatch(index -> index.spec().layout() == Layout.HASH);
+    }
+
+    private static Stream<Index> coming(TableState state, Set<List<Integer>> keys) {
+        return canServe(state, keys)
+                ? Stream.empty()
+                : state.indexes().values().stream()
+                        .filter(index -> index.building() && index.maxRowsPerSecond() == 0 && covers(keys, index));
     }
 
     static Set<List<Integer>> keysOf(List<SourceFile> deletes) {

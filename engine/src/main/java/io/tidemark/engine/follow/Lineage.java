@@ -37,6 +37,16 @@ record Lineage(SourceHead head, SourceSnapshot position, long positionSinceMilli
         return new Turn(head.current(), head.log().getLast().sinceMillis(), true);
     }
 
+    /** For a table that begins at an earlier snapshot. One that was staged or made on a branch had its turn long after its stamp. */
+    static Turn first(SourceHead head, SourceSnapshot begun) {
+        List<Logged> log = head.log();
+        int logged = lastIndex(log, entry -> entry.snapshotId() == begun.id());
+        long sinceMillis = logged >= 0
+                ? log.get(logged).sinceMillis()
+                : Math.max(begun.timeMillis(), log.getFirst().sinceMillis());
+        return new Turn(begun, head.after(begun).isPresent() ? begun.timeMillis() : sinceMillis, true);
+    }
+
     /** Oldest first, and ending with the current snapshot. Empty if the table is up to date. */
     List<Turn> pending() {
         return head.after(position).map(this::inLine).orElseGet(this::byLog);

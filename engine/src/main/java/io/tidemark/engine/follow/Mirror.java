@@ -13,8 +13,11 @@ import io.tidemark.engine.source.SourcePart;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.timeline.change.PathsSpelled;
 import io.tidemark.timeline.change.SnapshotsFollowed;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.FilesByLocation;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Intake;
 import io.tidemark.timeline.state.Leader;
@@ -134,7 +137,7 @@ final class Mirror {
         return earlierTry != null
                 && head.find(earlierTry.plan().snapshotId()).orElse(null) instanceof SourceSnapshot begun
                 && begun.id() != head.current().id()
-                && passing.tryFirst(begun.id(), () -> reconcile(head, new Turn(begun, begun.timeMillis(), true)))
+                && passing.tryFirst(begun.id(), () -> reconcile(head, Lineage.first(head, begun)))
                         .isEmpty();
     }
 
@@ -217,7 +220,6 @@ final class Mirror {
         return withTodaysTypes(head, pending);
     }
 
-    /** For a table that has reached the current snapshot. */
     void retakeChangedFiles(SourceHead head) {
         StaleFiles stale = new StaleFiles(term.node(), term.state());
         Set<Long> changed = live().gather(Gatherers.windowFixed(FILES_LOOKED_AT_AT_ONCE))
@@ -225,7 +227,7 @@ final class Mirror {
                 .map(LiveFiles.Entry::id)
                 .collect(Collectors.toSet());
         if (!changed.isEmpty()) {
-            retake(head, entriesOf(head.current(), layoutOf(head)), changed);
+            retake(head, changed);
         }
     }
 
@@ -258,7 +260,29 @@ final class Mirror {
                 spellings.put(id, provenance.spelling());
             }
         }
-        term.record(new PathsSpelled(spellings));
+        term.record(new PathsSpelled(spellings, null));
+    }
+
+    /** For a table that has reached this head, whose layout spells paths otherwise than its own. No file is indexed again. */
+    void respell(SourceHead exact) {
+        TableState state = term.state();
+        FilesByLocation held = new FilesByLocation(state.files(), FileQuery.without(FileTrait.REMOVED));
+        Map<Long, Long> spellings = new TreeMap<>();
+        entriesOf(exact.current(), layoutOf(exact)).reader().accept(entries -> {
+            for (SourceFile file : entries) {
+                long earlier = exact.inexactSpellingOf(file);
+                if (file.holdsRows() && file.provenance().spelling() != earlier) {
+                    held.at(file.location())
+                            .map(DataFile::id)
+                            .filter(id -> !spellings.containsKey(id)
+                                    && file.provenance().withSpelling(earlier).equals(state.provenanceOf(id)))
+                            .findFirst()
+                            .ifPresent(id -> spellings.put(id, file.provenance().spelling()));
+                }
+            }
+            state.requireListable(spellings.size());
+        });
+        term.record(new PathsSpelled(spellings, exact.memory()));
     }
 
     private void retake(SourceHead head, Listing entries, Set<Long> changed) {
@@ -322,7 +346,8 @@ final class Mirror {
         differences = differences.subList(0, indexedDeletes.stepsThatFit(differences));
         if (differences.isEmpty()
                 || outgrowsHeap(differences)
-                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)) {
+                || LiveFiles.of(term.state()).haveAnyAddedBy(differences)
+                || mayMeanAnotherSpelling(head, differences)) {
             return 0;
         }
         lookAhead(
@@ -336,6 +361,19 @@ final class Mirror {
             inspect(head, added.stream());
             return follow(head, steps, differences, false, 0, pin) ? differences.size() : 0;
         }
+    }
+
+    /** Only the whole list shows whether a second mention of such a path is about the same entry. */
+    private boolean mayMeanAnotherSpelling(SourceHead head, List<Difference> differences) {
+        List<String> mentions = differences.stream()
+                .flatMap(step -> Stream.concat(step.added().stream(), step.removed().stream()))
+                .map(file -> file.referenced() instanceof String name ? Provenance.locationIn(name) : file.location())
+                .filter(head::confusesSpellingsOf)
+                .toList();
+        LiveFiles live = LiveFiles.of(term.state());
+        live.expect(mentions.stream());
+        return Set.copyOf(mentions).size() < mentions.size()
+                || mentions.stream().flatMap(live::at).findAny().isPresent();
     }
 
     private FindChanges findChanges(SourceHead head, SourceSnapshot from, List<Turn> steps) {
@@ -442,8 +480,8 @@ final class Mirror {
                     state,
                     same -> {
                         List<LiveFiles.Entry> plain = same.stream()
-                                .filter(entry ->
-                                        !changed.contains(entry.id()) && !(otherRules && stale.isBoundByNames(entry)))
+                                .filter(entry -> !changed.contains(entry.id())
+                                        && !(otherRules && stale.mayBeRebound(entry, head)))
                                 .toList();
                         return Difference.minus(plain, stale.overwritten(plain), LiveFiles.Entry::id);
                     },
@@ -496,8 +534,9 @@ final class Mirror {
 
         SourceSnapshot position = position();
         boolean otherRules = position != null && !head.bindsAsAt(position);
-        List<LiveFiles.Entry> doubted =
-                otherRules ? kept.stream().filter(stale::isBoundByNames).toList() : List.of();
+        List<LiveFiles.Entry> doubted = otherRules
+                ? kept.stream().filter(entry -> stale.mayBeRebound(entry, head)).toList()
+                : List.of();
         inspect(
                 head,
                 Difference.minus(

@@ -1,29 +1,43 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.job.Term;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.format.run.Included;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.timeline.change.IndexDropped;
 import io.tidemark.timeline.change.IndexPlanned;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** A replaced table may keep a column's id and make it nested. No entry can carry that, so its index is built without it. */
-record NestedIncludes(Term term) {
+/**
+ * A replaced table may keep an included field's id, and store something else in its place. No entry can carry that, so its index is
+ * built without it.
+ */
+record NestedIncludes(Term term, SourceHead head) {
     void leaveOut() {
         for (Index index : term.state().indexes().values()) {
             if (index.maintained()
                     && index.spec().included() instanceof Included included
-                    && !namesNow(included.carried(), true).isEmpty()) {
+                    && included.carried().stream()
+                            .anyMatch(old -> flatIn(head.schema(), old).isEmpty() && isDisplaced(old))) {
                 IndexPlanned again = new IndexPlanned(
                         index.plan().requestId(),
                         index.name(),
                         index.spec().terms().texts(),
                         index.spec().layout(),
                         index.maxRowsPerSecond(),
-                        namesNow(included.askedColumns(), false));
+                        included.askedColumns().stream()
+                                .flatMap(old -> flatIn(head.schema(), old).stream())
+                                .map(Column::name)
+                                .toList());
                 var dropped = term.sequencer().submit(new IndexDropped(index.id()), Duration.ZERO);
                 term.record(again);
                 term.scheduler().await(dropped);
@@ -31,11 +45,28 @@ record NestedIncludes(Term term) {
         }
     }
 
-    private List<String> namesNow(List<Column> columns, boolean nested) {
-        return columns.stream()
-                .flatMap(old -> FieldPaths.withId(term.state().schema(), old.id()).stream()
-                        .filter(now -> now.type().nested() == nested))
-                .map(Column::name)
-                .toList();
+    /** A field that was only dropped is null in later files, and can stay. The snapshots on the way bring their files too. */
+    private boolean isDisplaced(Column old) {
+        String path = old.name().toLowerCase(Locale.ROOT) + ".";
+        Stream<Schema> onTheWay = new Lineage(head, term.state())
+                .pending().stream().flatMap(turn -> head.schemaOf(turn.snapshot()).stream());
+        return head.unreadableLately().stream().anyMatch(other -> path.startsWith(other.toLowerCase(Locale.ROOT) + "."))
+                || Stream.concat(Stream.of(head.schema()), onTheWay)
+                        .distinct()
+                        .anyMatch(schema -> hasAnotherShape(old, schema));
+    }
+
+    private static boolean hasAnotherShape(Column old, Schema schema) {
+        List<Integer> around = FieldPaths.idsTo(old);
+        return SourceHead.fieldsIn(schema.columns())
+                .anyMatch(field -> field.id() == old.id()
+                        ? !Following.indexed(field)
+                                .type()
+                                .equals(Following.indexed(old).type())
+                        : around.contains(field.id()) && !(field.type() instanceof Type.Struct));
+    }
+
+    private static Optional<Column> flatIn(Schema schema, Column old) {
+        return FieldPaths.withId(schema, old.id()).filter(now -> !now.type().nested());
     }
 }

@@ -29,7 +29,7 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
         }
         List<DataFile> current =
                 state.filesAt(state.instant()).limit(MOST_WITNESSES).toList();
-        if (current.isEmpty() ? listed : current.stream().noneMatch(this::isThere)) {
+        if (current.isEmpty() ? listed && !hasWitnessIn(head) : current.stream().noneMatch(this::isThere)) {
             throw unknown("No file of its current snapshot shows that its store is there.");
         }
         return true;
@@ -52,6 +52,12 @@ record RemovedFile(ObjectStore store, TableState state, String location) {
     static boolean isOther(ParquetSource followed, ObjectInfo found) {
         return found.size() != followed.size()
                 || (followed.etag() != null && !followed.etag().equals(found.etag()));
+    }
+
+    private boolean hasWitnessIn(SourceHead head) {
+        return head.witnessFor(location)
+                .filter(witness -> Presence.of(store, witness) == Presence.THERE)
+                .isPresent();
     }
 
     private boolean isThere(DataFile file) {

@@ -74,6 +74,10 @@ final class SourceChecks {
         doubted.accumulateAndGet(instant, Math::max);
     }
 
+    boolean isRunning() {
+        return running.get();
+    }
+
     /** For a table that has just reached this head. */
     void startIfDue(SourceHead head) {
         TableState state = term.state();

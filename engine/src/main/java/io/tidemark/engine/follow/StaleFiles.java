@@ -1,6 +1,8 @@
 package io.tidemark.engine.follow;
 
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.source.SourceHead;
+import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.store.ObjectInfo;
@@ -37,8 +39,8 @@ record StaleFiles(Storage node, TableState state) {
                 .toList();
     }
 
-    boolean isBoundByNames(LiveFiles.Entry entry) {
-        return sourceOf(entry).binding().names() != null;
+    boolean mayBeRebound(LiveFiles.Entry entry, SourceHead head) {
+        return sourceOf(entry).binding().names() instanceof FieldNames names && head.mayBindOtherwise(names);
     }
 
     /** Those that give other values as they are bound now. */

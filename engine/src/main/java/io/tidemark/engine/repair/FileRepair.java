@@ -31,6 +31,8 @@ public record FileRepair(Term term) {
 
     private static final String ADVICE =
             "Restore each such file and repair again, or give it up with `--give-up FILE`.";
+    private static final String ADVICE_FOR_A_SOURCE =
+            "Restore each such file and repair again, or remove it from the source.";
 
     /**
      * Accepts the files that are proven the same, and indexes afresh those that need no proof. Then it throws if any
@@ -63,9 +65,7 @@ public record FileRepair(Term term) {
                 .accept(doubtful, List.of(), trusted, Effort.REQUESTED).stream()
                         .map(rewritten::review)
                         .toList();
-        explainAbsent(left.stream()
-                .map(Examiner.Finding::file)
-                .filter(file -> !present.containsKey(file.source().location())));
+        explainAbsent(left);
         // Settling would turn the tail's keys into deletes by position, so files that can do without it go first.
         if (!stillUnproven(left).isEmpty()) {
             whileSettled.accept(List.of(), () -> indexAfresh(left));
@@ -85,6 +85,7 @@ public record FileRepair(Term term) {
                         .filter(file -> !unaccepted.contains(file.id())
                                 && !(file.vector() instanceof VectorRef vector
                                         && lostDeletes.contains(vector.slice().location()))));
+        explainAbsent(rotten);
         TableState after = term.confirmedState();
         report(
                 Stream.concat(left.stream(), rotten.stream())
@@ -99,8 +100,17 @@ public record FileRepair(Term term) {
     }
 
     /** A source may delete the files that it has removed. The expiry of the one removed last takes the others along. */
-    private void explainAbsent(Stream<DataFile> absent) {
-        absent.filter(DataFile::removed)
+    private void explainAbsent(List<Examiner.Finding> unread) {
+        // Any explanation catches up first, which shows the files that the source has removed during this repair.
+        unread.stream()
+                .map(Examiner.Finding::file)
+                .filter(file -> term.state().retains(file.id()))
+                .findFirst()
+                .ifPresent(file -> term.lostFiles().explain(file.source().location()));
+        unread.stream()
+                .flatMap(finding ->
+                        Stream.ofNullable(term.state().file(finding.file().id())))
+                .filter(DataFile::removed)
                 .sorted(Comparator.comparingLong(DataFile::removedAt).reversed())
                 .forEachOrdered(file -> {
                     if (term.state().retains(file.id())) {
@@ -165,7 +175,7 @@ public record FileRepair(Term term) {
                                             .map(where -> "; " + where)
                                             .orElse(""))
                             .toList(),
-                    ADVICE
+                    (term.state().following() == null ? ADVICE : ADVICE_FOR_A_SOURCE)
                             + (left.stream()
                                             .anyMatch(
                                                     finding -> unproven(finding) && Digests.lacksDigest(finding.file()))

@@ -1,5 +1,6 @@
 package io.tidemark.engine.source;
 
+import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
@@ -37,6 +38,11 @@ public interface SourceHead {
     /** Why some columns or fields are left out of the schema, by their paths. */
     default Map<String, String> unreadable() {
         return Map.of();
+    }
+
+    /** Those paths, and the ones that were unreadable in some snapshot after the last one followed. */
+    default Set<String> unreadableLately() {
+        return unreadable().keySet();
     }
 
     /** The columns by which the source's writers name the rows that they replace. */
@@ -127,6 +133,31 @@ public interface SourceHead {
     /** Whether files get their values by the same rules as when that snapshot was followed. */
     default boolean bindsAsAt(SourceSnapshot followed) {
         return true;
+    }
+
+    /** Whether other rules could give other values to a file that is bound by these names. */
+    default boolean mayBindOtherwise(FieldNames names) {
+        return true;
+    }
+
+    /** Whether the table takes two spellings of this file's path for one, though the source tells them apart. */
+    default boolean confusesSpellingsOf(String location) {
+        return false;
+    }
+
+    /** The same head with a layout and a memory that confuse none, if this one may and the table's level allows it. */
+    default Optional<SourceHead> withExactPaths(int level) {
+        return Optional.empty();
+    }
+
+    /** The spelling that an entry had before {@link #withExactPaths}. */
+    default long inexactSpellingOf(SourceFile entry) {
+        return entry.provenance().spelling();
+    }
+
+    /** An object of the current snapshot's metadata that is there only while the store of this file is. */
+    default Optional<String> witnessFor(String location) {
+        return Optional.empty();
     }
 
     /**

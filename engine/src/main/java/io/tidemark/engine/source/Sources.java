@@ -11,6 +11,7 @@ import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** The catalogs that a node was started with, and the means to read their tables. It never writes to them. */
 public interface Sources {
@@ -44,6 +45,20 @@ public interface Sources {
 
     /** Needs no catalog, and makes no request. The layout is that of a {@link SourceHead}. */
     SourceReader reader(String layout, ObjectStore store, Scheduler scheduler, ReadCache cache);
+
+    /** Looks for signs that a source has overwritten the lists of the snapshot that a table has. One thread at a time uses it. */
+    interface OverwriteWatch {
+        /** Makes a few requests, however large the table. */
+        boolean findsASign(TableState table);
+
+        /** A comparison has found no difference after a sign. */
+        void noteFalseAlarm();
+    }
+
+    /** For one table. Empty if a look notices such a change anyway. */
+    default Optional<OverwriteWatch> watch(SourceName name) {
+        return Optional.empty();
+    }
 
     /** The part of these that reads Iceberg's catalogs. */
     default Sources catalogs() {

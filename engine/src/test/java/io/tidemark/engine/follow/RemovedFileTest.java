@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.engine.source.SourceHead;
 import io.tidemark.engine.source.SourceHead.Logged;
 import io.tidemark.format.parquet.Binding;
@@ -25,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,11 +67,15 @@ class RemovedFileTest {
     }
 
     private final Set<String> denied = new HashSet<>();
+    private boolean likeS3;
     private final ObjectStore lake = new ForwardingStore(new MemoryStore()) {
         @Override
         public Optional<ObjectInfo> stat(String location) {
             if (denied.contains(location)) {
-                throw new DamagedObjectException(location, "access to it is denied");
+                throw likeS3
+                        ? ErrorCode.INVALID.error(
+                                "It is denied", StoreFault.ofRead(StoreFault.Kind.DENIED, location, "403"))
+                        : new DamagedObjectException(location, "access to it is denied");
             }
             return super.stat(location);
         }
@@ -100,8 +105,10 @@ class RemovedFileTest {
         assertThatThrownBy(() -> isGone(listed)).hasMessageContaining("Cannot tell");
     }
 
-    @Test
-    void aDenialMeansDeletedOnlyOnceTheSourceHasExpiredItsSnapshots() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDenialMeansDeletedOnlyOnceTheSourceHasExpiredItsSnapshots(boolean onS3) {
+        likeS3 = onS3;
         denied.add(OLD);
         assertThatThrownBy(() -> isGone(true)).hasMessageContaining("denied");
         assertThat(isGone(false)).isTrue();

@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -26,7 +27,14 @@ public record FieldNames(String joined) {
         return joined.contains(SEPARATOR + (columnId + "="));
     }
 
-    public boolean binds(int columnId, String fieldName) {
-        return joined.contains(SEPARATOR + (columnId + "=" + fieldName) + SEPARATOR);
+    public Map<Integer, String> byColumnId() {
+        Map<Integer, String> names = new HashMap<>();
+        for (String entry : joined.split(String.valueOf(SEPARATOR), -1)) {
+            int sign = entry.indexOf('=');
+            if (sign > 0) {
+                names.put(Integer.parseInt(entry, 0, sign, 10), entry.substring(sign + 1));
+            }
+        }
+        return names;
     }
 }

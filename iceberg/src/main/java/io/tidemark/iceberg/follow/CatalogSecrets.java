@@ -30,17 +30,17 @@ public record CatalogSecrets(Map<String, String> properties) {
     private static final Pattern USUAL_SPELLINGS = Pattern.compile(
             "(?i)(?<=://)[^/\\s]+(?=@)|(?<=password=)[^&\\s]+|(?<=(?-i:Bearer|Basic) )[\\w.~+/=:-]{8,}");
 
-    /** A catalog that refuses a login may repeat a token that it has issued, which only its client knows. */
+    /** A catalog that refuses a login may repeat a token that a plug-in of its client has fetched by itself. */
     private static final String REFUSED_LOGIN = "Not authorized";
 
     private static final Pattern LIKE_A_TOKEN = Pattern.compile("(?<!\\S)(?=\\S*\\d)\\S{12,}");
 
     /** Shorter text occurs by chance all over a log. */
-    private static final int SHORTEST_IN_THE_LOG = 6;
+    static final int SHORTEST_IN_THE_LOG = 6;
 
     /** For the process's log, to which drivers and clients write warnings of their own. */
     public PrintStream hiddenIn(PrintStream log) {
-        if (secrets().findAny().isEmpty()) {
+        if (secrets().findAny().isEmpty() && !SourceCatalog.isRest(properties)) {
             return log;
         }
         OutputStream byLines = new OutputStream() {
@@ -63,10 +63,10 @@ public record CatalogSecrets(Map<String, String> properties) {
     }
 
     private String hiddenIn(String message, int shortest) {
-        String hidden = secrets()
+        String hidden = Stream.concat(secrets(), IssuedSecrets.all())
                 .flatMap(secret -> Stream.of(secret, URLEncoder.encode(secret, StandardCharsets.UTF_8)))
                 .map(String::strip)
-                .filter(secret -> secret.length() >= shortest)
+                .filter(secret -> secret.length() >= shortest && message.contains(secret))
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .reduce(message, (text, secret) -> text.replace(secret, MASK));
         if (hidden.contains(REFUSED_LOGIN)) {
@@ -84,12 +84,16 @@ public record CatalogSecrets(Map<String, String> properties) {
                 : error.code().error(hiddenIn(error.getMessage()));
     }
 
+    static boolean namesASecret(String property) {
+        return SECRET_NAME.matcher(property).matches();
+    }
+
     private Stream<String> secrets() {
         return properties.entrySet().stream().flatMap(property -> secretsOf(property.getKey(), property.getValue()));
     }
 
     private static Stream<String> secretsOf(String name, String value) {
-        if (SECRET_NAME.matcher(name).matches()) {
+        if (namesASecret(name)) {
             // As in "id:secret" and "Bearer token".
             return Stream.of(value, value.replaceFirst("^[^: ]*[: ]", ""));
         }

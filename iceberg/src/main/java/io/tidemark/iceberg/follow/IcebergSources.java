@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,11 @@ public final class IcebergSources implements Sources, AutoCloseable {
                 store,
                 threads,
                 cache);
+    }
+
+    @Override
+    public Optional<OverwriteWatch> watch(SourceName name) {
+        return Optional.of(new ManifestWatch(guarded(name.catalog(), ownStore), ownStore, scheduler));
     }
 
     @Override

@@ -29,6 +29,8 @@ import java.util.function.ToLongFunction;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.StorageCredential;
 import org.apache.iceberg.io.SupportsStorageCredentials;
@@ -88,6 +90,7 @@ final class NamedPlace extends ForwardingStore {
     private final Map<List<@Nullable String>, ObjectStore> clients = new ConcurrentHashMap<>();
     private volatile @Nullable Access access;
     private volatile long renewNanos;
+    private volatile boolean abandoned;
 
     /** @param findTables adds those that have been named for this place since */
     NamedPlace(
@@ -106,6 +109,11 @@ final class NamedPlace extends ForwardingStore {
 
     Set<SourceName> tables() {
         return tables;
+    }
+
+    /** Whether its catalogs, when last asked, had no table here. */
+    boolean isAbandoned() {
+        return abandoned;
     }
 
     boolean isNamedBy(String catalog) {
@@ -183,6 +191,7 @@ final class NamedPlace extends ForwardingStore {
         }
         findTables.run();
         String why = null;
+        boolean allGone = true;
         for (SourceName table : tables) {
             try {
                 if (ask(table) instanceof Map<String, Map<String, String>> configs) {
@@ -197,13 +206,16 @@ final class NamedPlace extends ForwardingStore {
                             + Duration.ofMillis(Math.clamp(halfLife, SHORTEST_USE.toMillis(), LONGEST_USE.toMillis()))
                                     .toNanos();
                     access = fresh;
+                    abandoned = false;
                     return fresh;
                 }
             } catch (RuntimeException e) {
+                allGone &= e instanceof NoSuchTableException || e instanceof NoSuchNamespaceException;
                 why = new CatalogSecrets(catalogs.getOrDefault(table.catalog(), Map.of()))
                         .hiddenIn(String.valueOf(e.getMessage()));
             }
         }
+        abandoned = allGone;
         if (why == null) {
             throw ErrorCode.INVALID.error("Cannot read " + place
                     + ": its catalog no longer names it as a table's place. Start the cluster with --allow to add it.");

@@ -29,7 +29,7 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
                     "Cannot follow a table with read-restrictions: Tidemark applies no row filter and no mask."
                             + " Give it an identity in the catalog that may read the whole table.");
         }
-        return LoadTableResponseParser.fromJson(reply);
+        return IssuedSecrets.noted(LoadTableResponseParser.fromJson(reply));
     }
 
     private static boolean demandsNothing(JsonNode restriction) {
@@ -45,7 +45,8 @@ final class ReadRestrictions extends JsonDeserializer<LoadTableResponse> {
                 .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                 .setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE);
         RESTSerializers.registerAll(mapper);
-        return mapper.registerModule(
+        return mapper.registerModules(
+                IssuedSecrets.noting(),
                 new SimpleModule("read-restrictions").addDeserializer(LoadTableResponse.class, new ReadRestrictions()));
     }
 }

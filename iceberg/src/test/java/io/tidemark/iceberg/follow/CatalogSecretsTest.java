@@ -3,17 +3,25 @@ package io.tidemark.iceberg.follow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.FolderStore;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.timeline.state.SourceName;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +94,43 @@ class CatalogSecretsTest {
     void aRefusedLoginRepeatsNoTokenThatTheCatalogIssued() {
         assertThat(new CatalogSecrets(Map.of()).hiddenIn("Not authorized: ver:1-hint:12-madeup7 has expired"))
                 .isEqualTo("Not authorized: *** has expired");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 401", "true, 500", "false, 403"})
+    void noErrorRepeatsAnIssuedTokenWhateverItLooksLike(boolean byLogin, int status, @TempDir Path folder)
+            throws IOException {
+        String token = byLogin ? "fromthelogin" : "fromtheconfig";
+        HttpServer catalog = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        BiFunction<Integer, String, HttpHandler> reply = (code, text) ->
+                HttpHandlers.of(code, Headers.of(), text.replace('\'', '"').replace("#", token));
+        catalog.createContext("/v1/oauth", reply.apply(200, "{'access_token':'#','token_type':'bearer'}"));
+        catalog.createContext("/v1/config", reply.apply(200, byLogin ? "{}" : "{'overrides':{'token':'#'}}"));
+        catalog.createContext(
+                "/", reply.apply(status, "{'error':{'message':'# is revoked','type':'Any','code':" + status + "}}"));
+        catalog.start();
+        Map<String, String> properties = Map.of(
+                "type",
+                "rest",
+                "uri",
+                "http://127.0.0.1:" + catalog.getAddress().getPort(),
+                byLogin ? "credential" : "scope",
+                "etl:madeup7");
+        ByteArrayOutputStream written = new ByteArrayOutputStream();
+        PrintStream log =
+                new CatalogSecrets(properties).hiddenIn(new PrintStream(written, true, StandardCharsets.UTF_8));
+        try (SystemScheduler scheduler = new SystemScheduler();
+                FolderStore store = new FolderStore(folder);
+                IcebergSources sources = new IcebergSources(
+                        Map.of("lake", properties), store, new ImportPolicy(List.of(), List.of()), scheduler)) {
+            assertThatThrownBy(() -> sources.look(new SourceName("lake", "db.t")))
+                    .hasMessageContaining("*** is revoked")
+                    .satisfies(e -> assertThat(Throwables.getStackTrace(e)).doesNotContain(token));
+            log.print(token + "\n");
+            assertThat(written.toString(StandardCharsets.UTF_8)).isEqualTo("***\n");
+        } finally {
+            catalog.stop(0);
+        }
     }
 
     @Test

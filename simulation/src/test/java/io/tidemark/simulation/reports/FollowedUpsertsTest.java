@@ -115,6 +115,16 @@ class FollowedUpsertsTest {
     }
 
     @Test
+    void aSortedIndexOnTheKeyDoesNotWaitForItself() {
+        tell(this::upsertOneRow, (story, _) -> {
+            long startNanos = story.client.process().nanoTime();
+            story.build(Layout.SORTED, "id");
+            assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofMinutes(1));
+            assertThat(story.equalTo("id", "p0")).hasSize(1);
+        });
+    }
+
+    @Test
     void anInstantThatNeverGotItsDeletesExpiresWhenTheTableBeginsAnew() {
         tell(this::upsertOneRow, (story, writer) -> {
             long takenIn = story.state().instant();

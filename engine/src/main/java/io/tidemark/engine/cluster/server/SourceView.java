@@ -53,6 +53,8 @@ public final class SourceView {
     /** The same for each of the last instants that it reached. */
     private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
 
+    private @Nullable OverwriteChecks overwrites;
+
     SourceView(Host host, HostedTable table) {
         this.host = host;
         this.table = table;
@@ -256,13 +258,36 @@ public final class SourceView {
     /** Whether the table has other rows at a snapshot than the source has now, and will be mended. Empty if either lacks it. */
     public Optional<Boolean> differsFrom(long snapshotId) {
         catchUp();
-        return lastInstant(snapshot -> snapshot.id() == snapshotId)
-                .flatMap(instant -> compareDeletes(instant).map(found -> {
-                    if (!found.same()) {
-                        askToMend(instant);
-                    }
-                    return !found.same();
-                }));
+        return lastInstant(snapshot -> snapshot.id() == snapshotId).flatMap(this::differsAt);
+    }
+
+    private Optional<Boolean> differsAt(long instant) {
+        return compareDeletes(instant).map(found -> {
+            if (!found.same()) {
+                askToMend(instant);
+            }
+            return !found.same();
+        });
+    }
+
+    private void requireNoOverwrite(long reached) {
+        TableState known = table.known();
+        if (!(known.following() instanceof Following following)
+                || following.position() == null
+                || Following.lacksDeletes(known)
+                || !Follower.isAtLevel4(known)) {
+            return;
+        }
+        if (overwrites == null) {
+            overwrites = host.node()
+                    .sources()
+                    .watch(following.source())
+                    .map(watch -> new OverwriteChecks(scheduler, watch, state -> differsAt(state.instant())))
+                    .orElse(null);
+        }
+        if (overwrites != null) {
+            overwrites.awaitNoDifference(known.instant() < reached ? table.fresh() : known, table::fresh);
+        }
     }
 
     private Optional<Findings> compareDeletes(long instant) {
@@ -312,6 +337,7 @@ public final class SourceView {
     private long askToCatchUp() {
         Moment start = Moment.now(scheduler);
         long instant = instantIfRestingAndCurrent().orElseGet(() -> ask(new FollowCommand.CatchUp()));
+        requireNoOverwrite(instant);
         caughtUp = start;
         reachedAt.put(instant, start);
         if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {

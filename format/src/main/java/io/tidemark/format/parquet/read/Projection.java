@@ -3,7 +3,6 @@ package io.tidemark.format.parquet.read;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.FieldNames;
 import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.parquet.footer.FileField.Shape;
 import io.tidemark.format.parquet.footer.Footer;
@@ -40,6 +39,7 @@ public final class Projection {
 
     private final String location;
     private final Binding binding;
+    private final @Nullable Map<Integer, String> mappedNames;
     private final Map<Integer, Instant> safeFrom;
     private final List<Source> sources = new ArrayList<>();
     private final List<String> unusedFields = new ArrayList<>();
@@ -61,6 +61,7 @@ public final class Projection {
             List<Column> columns) {
         this.location = location;
         this.binding = binding;
+        this.mappedNames = binding.names() == null ? null : binding.names().byColumnId();
         this.safeFrom = safeFrom;
         this.readers = bindAll(columns, fields, "", true).toArray(FieldReader[]::new);
     }
@@ -193,9 +194,9 @@ public final class Projection {
     }
 
     private int find(Column column, List<FileField> fields, String name) {
-        FieldNames mapped = binding.names();
-        if (mapped != null) {
-            return only(fields, field -> mapped.binds(column.id(), field.name()), name);
+        if (mappedNames != null) {
+            String mapped = mappedNames.get(column.id());
+            return only(fields, field -> field.name().equals(mapped), name);
         }
         if (binding.byFieldId()) {
             return only(fields, field -> field.id() != null && field.id() == column.id(), name);
