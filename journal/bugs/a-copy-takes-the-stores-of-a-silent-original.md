@@ -12,7 +12,7 @@ An outside test of the manual's caveats (`caveats/09`) tried a copy of the main 
 
 My first plan was to refuse every other address. That would have locked out a node that knows the main store by its own proxy, whenever another node's proxy is down.
 
-**Left.** A snapshot of the main disk at the same path on another machine looks like a reboot. So does a copy at the same path in another container on the same disk. Both are still refused only while the original runs.
+**Left.** A snapshot of the main disk at the same path on another machine looks like a reboot. So does a copy at the same path in another container on the same disk. Both were refused only while the original ran, until [a later fix](a-copy-passes-for-the-original.md).
 
 **Cost.** A restore of the main store alone takes one more command. A node of several stores on S3 makes four more requests at its start.
 

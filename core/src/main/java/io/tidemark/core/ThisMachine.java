@@ -3,14 +3,16 @@ package io.tidemark.core;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.Optional;
 
 /** Tells the machine that this process runs on from others. */
 public final class ThisMachine {
     /** It differs between machines, also between clones of one disk, and is the same in one machine's containers. */
     public static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
-    static final String NAME = Objects.requireNonNullElseGet(System.getenv("TIDEMARK_MACHINE"), () -> idIn(BOOT_ID));
+    public static final Optional<String> GIVEN_NAME = Optional.ofNullable(System.getenv("TIDEMARK_MACHINE"));
+
+    static final String NAME = GIVEN_NAME.orElseGet(() -> idIn(BOOT_ID));
 
     private ThisMachine() {}
 

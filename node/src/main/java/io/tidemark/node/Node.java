@@ -242,7 +242,7 @@ public final class Node implements AutoCloseable {
             Heartbeats heartbeats = new Heartbeats(roster, transport, scheduler, counted);
             storeWait.until(heartbeats::join);
             Path notesDir = options.notesDir();
-            Eras eras = new Eras(cluster, scheduler);
+            Eras eras = new Eras(cluster, scheduler, heartbeats::findsAServingPeer);
             Supplier<Era> joining = () -> notesDir instanceof Path dir
                     ? eras.join(dir, () -> FolderSlotNotes.knowATableOf(cluster, dir))
                     : eras.join();

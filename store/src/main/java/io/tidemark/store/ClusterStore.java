@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,9 +71,11 @@ public final class ClusterStore implements ObjectStore {
         tenancies = new Tenancies(config, stores, checkClaim, scheduler);
         members = config.addresses().stream()
                 .map(address -> new WatchedStore(
-                        tenancies.guarded(address),
+                        ClaimedBucket.around(address, tenancies.guarded(address), scheduler),
                         scheduler,
-                        config.mayBeAway(address) ? () -> checkClaim.accept(address) : null))
+                        config.mayBeAway(address) ? () -> checkClaim.accept(address) : null,
+                        // Nothing is recorded while the store of the logs is blank.
+                        !address.equals(Objects.requireNonNullElse(config.log(), config.main()))))
                 .toList();
         data = members.subList(0, 1 + config.data().size());
         holdingTables = members.subList(0, data.size() + config.uploads().size());
@@ -418,7 +421,8 @@ public final class ClusterStore implements ObjectStore {
     }
 
     private static ObjectStore plain(ObjectStore store) {
-        return Tenancies.unguarded(store instanceof WatchedStore watched ? watched.unwatched() : store);
+        return Tenancies.unguarded(
+                ClaimedBucket.inside(store instanceof WatchedStore watched ? watched.unwatched() : store));
     }
 
     private static Optional<String> remoteHostOf(ObjectStore store) {

@@ -15,7 +15,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * layout/eras/N             = envelope("TMER", 1, json({"era": {"id", "firstInstant"}, "canary": name, "arrival": text}))
  * layout/canaries/N-RANDOM-SIGN... = envelope("TMCA", 1, nothing)
+ * layout/addresses/ERA/    see {@link KnownAddresses}
  * DIR/known-canary          = utf8(hex(the store's claim) "\n" canary "\n" firstInstant)     on a server's own disk
  * </pre>
  *
@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Eras {
     private static final Logger LOG = LoggerFactory.getLogger(Eras.class);
     private static final String RECORDS = LayoutDescriptor.FOLDER + "eras/";
+    private static final String ADDRESSES = LayoutDescriptor.FOLDER + "addresses/";
     private static final String NOTE = "known-canary";
     private static final String CANARIES = LayoutDescriptor.FOLDER + "canaries/";
 
@@ -65,6 +66,7 @@ public final class Eras {
 
     private final ObjectStore store;
     private final Scheduler scheduler;
+    private final BooleanSupplier hasPeers;
     private final NumberedRecords<Entry> records;
     private volatile Consumer<String> keepNote = note -> {};
     /** The newest canary that this server has seen, as in its note. */
@@ -75,6 +77,12 @@ public final class Eras {
     private long progressBeforeCanary;
 
     public Eras(ObjectStore store, Scheduler scheduler) {
+        this(store, scheduler, () -> false);
+    }
+
+    /** @param hasPeers whether a running server has proved that it uses this very store */
+    public Eras(ObjectStore store, Scheduler scheduler, BooleanSupplier hasPeers) {
+        this.hasPeers = hasPeers;
         this.store = store;
         this.scheduler = scheduler;
         this.records = new NumberedRecords<>(store, RECORDS, new Envelope("TMER", 1), Entry.class);
@@ -83,8 +91,7 @@ public final class Eras {
     /** For a server that starts. It begins an era if the store was restored or copied since the last one started. */
     public Era join() {
         Era era = settle(Evidence.NONE, () -> false);
-        tryToRemember();
-        return era;
+        return joined(era);
     }
 
     /**
@@ -103,8 +110,7 @@ public final class Eras {
         Era era =
                 settle(wentBack ? Evidence.REMEMBERED : Evidence.NONE, () -> wentBack || remembersAnEra.getAsBoolean());
         keepNote = note -> disk.put(NOTE, (cluster + note).getBytes(StandardCharsets.UTF_8));
-        tryToRemember();
-        return era;
+        return joined(era);
     }
 
     /**
@@ -136,11 +142,22 @@ public final class Eras {
         return renews;
     }
 
+    private Era joined(Era era) {
+        tryToRemember();
+        try {
+            addressesIn(era).ifPresent(KnownAddresses::add);
+        } catch (TidemarkException e) {
+            // A full store must still start.
+            LOG.debug("Cannot note the store's address: {}", e.getMessage());
+        }
+        return era;
+    }
+
     private void tryToRemember() {
         try {
-            latest().entry().map(Eras::noteOf).ifPresent(note -> {
-                known = note;
-                keepNote.accept(note);
+            latest().entry().ifPresent(newest -> {
+                known = noteOf(newest);
+                keepNote.accept(known);
             });
         } catch (TidemarkException e) {
             LOG.warn("This server cannot note how far the store has come. {}", e.getMessage());
@@ -179,7 +196,10 @@ public final class Eras {
         Latest latest = latest();
         List<ObjectInfo> listed = latest.listed();
         Optional<Entry> last = latest.entry();
-        if (evidence == Evidence.NONE && last.filter(this::isUntouched).isPresent()) {
+        if (evidence == Evidence.NONE
+                && last.filter(this::isUntouched)
+                        .filter(this::isAtAKnownEndpoint)
+                        .isPresent()) {
             try {
                 return append(listed, last.get().era());
             } catch (TidemarkException e) {
@@ -200,6 +220,21 @@ public final class Eras {
             LOG.info("The store was restored or copied. Its tables go on from instant {}", firstInstant);
         }
         return begun;
+    }
+
+    /** Nodes may reach one bucket by several endpoints, so the canary cannot name it. */
+    private boolean isAtAKnownEndpoint(Entry entry) {
+        return addressesIn(entry.era())
+                .map(used -> used.hasThisAddress() || used.isEmpty() || hasPeers.getAsBoolean() || used.leadHere())
+                .orElse(true);
+    }
+
+    private Optional<KnownAddresses> addressesIn(Era era) {
+        return store instanceof ClusterStore cluster
+                ? Optional.of(new StorePlace(cluster.config().main(), store, scheduler))
+                        .filter(main -> !main.isFolder())
+                        .map(main -> new KnownAddresses(main, store, ADDRESSES + era.id() + "/"))
+                : Optional.empty();
     }
 
     private boolean isUntouched(Entry entry) {
@@ -223,10 +258,7 @@ public final class Eras {
                 throw FolderPresence.away(uri, e.toString());
             }
         }
-        return signs.stream()
-                .map(sign -> Long.toHexString(UUID.nameUUIDFromBytes(sign.getBytes(StandardCharsets.UTF_8))
-                        .getLeastSignificantBits()))
-                .toList();
+        return signs.stream().map(StorePlace::digestOf).toList();
     }
 
     /** The clock's microseconds, which outrun any table. So they also pass an era that the backup never knew. */

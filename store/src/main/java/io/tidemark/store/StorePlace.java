@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** One of a cluster's stores, which can tell itself from its copies. They have the same claim, but not what it has just been given. */
@@ -50,6 +52,14 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
         return URI.create(new S3Address(s3.bucket(), s3.key(), S3Clients.endpointOrDefault(s3.endpoint())).toString());
     }
 
+    static boolean shareAnEndpoint(URI one, URI other) {
+        return Locations.isS3Uri(one.toString())
+                && Locations.isS3Uri(other.toString())
+                && Objects.equals(
+                        S3Address.parse(one.toString()).endpoint(),
+                        S3Address.parse(other.toString()).endpoint());
+    }
+
     Main asMain() {
         return new Main(
                 fullAddress(),
@@ -57,6 +67,11 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
                         .orElseThrow(() -> new MissingObjectException(store.uriOf(LayoutDescriptor.CLAIM)))
                         .etag(),
                 mounts.diskOf(address));
+    }
+
+    static String digestOf(String sign) {
+        return Long.toHexString(
+                UUID.nameUUIDFromBytes(sign.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits());
     }
 
     boolean isFolder() {
@@ -75,9 +90,18 @@ record StorePlace(URI address, ObjectStore store, Scheduler scheduler, Mounts mo
             return false;
         }
         return isFolder()
-                ? isNamedLike(other.address()) || (here.disk().equals(other.disk()) && !hasLinkedClaim())
+                ? isNamedLike(other.address()) || isTheFolderOf(other)
                 : isNamedLike(other.address())
                         && (store.stat(ORIGIN).isEmpty() || Arrays.equals(store.get(ORIGIN), origin()));
+    }
+
+    /** Whether this has that one's claim itself, whatever its path. Only the same boot of a machine can tell. */
+    boolean isTheFolderOf(Main other) {
+        Main here = asMain();
+        return isFolder()
+                && here.claimEtag().equals(other.claimEtag())
+                && here.disk().equals(other.disk())
+                && !hasLinkedClaim();
     }
 
     /** A copy of a bucket has the same ETags. */

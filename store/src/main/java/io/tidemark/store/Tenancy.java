@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A main store's right to change one log, data or upload store. A copy of the main store names the same further stores, and its
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * then the newcomer bids and waits. Meanwhile each of the owner's nodes either turns the bid down or stops changing the store.
  */
 final class Tenancy {
+    private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
+
     static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
     private static final Duration LEASE = Duration.ofSeconds(4);
     private static final Duration BID_WAIT = Duration.ofSeconds(6);
@@ -32,6 +36,7 @@ final class Tenancy {
     private final StorePlace further;
     private final Runnable checkClaim;
     private final OwnerRecords records;
+    private final Whereabouts whereabouts;
     private final Scheduler scheduler;
     private volatile @Nullable Lease lease;
     private volatile @Nullable String loss;
@@ -42,6 +47,7 @@ final class Tenancy {
         this.further = further;
         this.checkClaim = checkClaim;
         this.records = new OwnerRecords(further.store());
+        this.whereabouts = new Whereabouts(main, further);
         this.scheduler = scheduler;
     }
 
@@ -113,6 +119,17 @@ final class Tenancy {
     }
 
     private Owner acquire() {
+        Owner owner = becomeOwner();
+        try {
+            whereabouts.note();
+        } catch (TidemarkException e) {
+            // A full store must still start.
+            LOG.debug("Cannot note where the main store is: {}", e.getMessage());
+        }
+        return owner;
+    }
+
+    private Owner becomeOwner() {
         checkClaim.run();
         StorePlace.Main here = main.asMain();
         while (true) {
@@ -126,6 +143,9 @@ final class Tenancy {
                 requireRightToBid(owner.get());
                 Optional<Owner> won = bid(listed, owner.get());
                 if (won.isPresent()) {
+                    if (offered) {
+                        whereabouts.forget();
+                    }
                     return won.get();
                 }
             }
@@ -148,12 +168,25 @@ final class Tenancy {
     }
 
     private void requireRightToBid(Owner owner) {
-        if (!offered && !hasReplaced(owner.main()) && !main.seemsToBe(owner.main()) && !cameAlong(owner)) {
+        // Another node of this main store may have won meanwhile, and left its own whereabouts.
+        if (!offered
+                && !standsFor(owner.main())
+                && !cameAlong(owner)
+                && records.owner(records.list()).orElse(owner).main().equals(owner.main())) {
             throw refuse(
                     owner,
                     "may only be down or out of reach",
                     "run: tidemark restored --take-stores '" + main.address() + "'");
         }
+    }
+
+    /** Whether this is the owner, or a restore in its place. */
+    private boolean standsFor(StorePlace.Main owner) {
+        if (!main.isFolder()) {
+            return hasReplaced(owner) || (main.seemsToBe(owner) && whereabouts.knowThisEndpoint());
+        }
+        return main.isTheFolderOf(owner)
+                || ((hasReplaced(owner) || main.seemsToBe(owner)) && !whereabouts.showAnotherFolder());
     }
 
     /** Another machine can have the same path, but it shares no folder with this one. */
@@ -164,7 +197,11 @@ final class Tenancy {
 
     /** Whether both stores are copies under their old names, at another endpoint. */
     private boolean cameAlong(Owner owner) {
-        return main.isNamedLike(owner.main().address()) && !further.isAt(owner.store());
+        boolean inOneService = StorePlace.shareAnEndpoint(owner.main().address(), owner.store())
+                && StorePlace.shareAnEndpoint(main.fullAddress(), further.fullAddress());
+        return main.isNamedLike(owner.main().address())
+                && !further.isAt(owner.store())
+                && (inOneService || !whereabouts.knowTheFurtherStore());
     }
 
     /** Empty if a record came in between, and all must be read again. */

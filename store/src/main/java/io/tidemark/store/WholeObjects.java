@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Scheduler;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,7 @@ public final class WholeObjects {
     public static Optional<String> firstFlaw(ObjectStore store, Scheduler scheduler, Stream<Slice> slices) {
         Map<String, Long> ends = slices.collect(
                 Collectors.toMap(Slice::location, slice -> slice.offset() + slice.length(), Math::max, TreeMap::new));
-        Map<OptionalInt, String> oneOfEachStore = new LinkedHashMap<>();
-        ends.keySet().stream()
-                .filter(location -> !Locations.isUri(location))
-                .forEach(location -> oneOfEachStore.put(store.health().furtherStoreOf(location), location));
-        oneOfEachStore.values().forEach(store.health()::requireClaimBeside);
+        oneOfEachStore(store, ends.keySet().stream()).forEach(store.health()::requireClaimBeside);
         return scheduler
                 .map(
                         List.copyOf(ends.entrySet()),
@@ -36,6 +33,14 @@ public final class WholeObjects {
                 .stream()
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    public static Collection<String> oneOfEachStore(ObjectStore store, Stream<String> locations) {
+        Map<OptionalInt, String> byStore = new LinkedHashMap<>();
+        locations
+                .filter(location -> !Locations.isUri(location))
+                .forEach(location -> byStore.put(store.health().furtherStoreOf(location), location));
+        return byStore.values();
     }
 
     /** Says what is wrong with an object that is missing, or has fewer bytes than this. */

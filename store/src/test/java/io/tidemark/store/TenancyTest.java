@@ -3,24 +3,31 @@ package io.tidemark.store;
 import static io.tidemark.store.Failures.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +71,7 @@ class TenancyTest {
     }
 
     private final Clock clock = new Clock();
+    private final Map<Integer, HttpServer> endpoints = new HashMap<>();
     private Runnable duringABid = () -> {};
     private Tenancies original;
 
@@ -333,6 +341,84 @@ class TenancyTest {
     }
 
     @Test
+    void norAsASnapshotOfItsDiskThoughARebootKeepsThem() throws IOException {
+        ObjectStore main = Stores.openPlain(at("main"));
+        StorePlace shared = bucket("data", 1, new MemoryStore());
+        tenancyOn("first machine", main, shared).require();
+
+        assertFails(ErrorCode.INVALID, "--take-stores", tenancyOn("second machine", main, shared)::require);
+        assertFails(
+                ErrorCode.INVALID,
+                "--take-stores",
+                tenancyOn("second machine", main, bucket("data", 2, shared.store()))::require);
+        tenancyOn("first machine, rebooted", main, shared).require();
+    }
+
+    @Test
+    void norInAnotherContainerOnTheSameDisk() throws IOException {
+        ObjectStore copy = Stores.openPlain(at("copy"));
+        StorePlace shared = bucket("data", 1, new MemoryStore());
+        tenancyOn("machine", "live", Stores.openPlain(at("main")), shared).require();
+
+        assertFails(ErrorCode.INVALID, "--take-stores", tenancyOn("machine", "trial", copy, shared)::require);
+        tenancyOn("machine", "live", copy, shared).require();
+    }
+
+    @Test
+    void norAtAnEndpointThatNeverLedToTheOwner() {
+        ObjectStore sameBytesAndTimes = new MemoryStore();
+        StorePlace shared = bucket("data", 3, new MemoryStore());
+        StorePlace elsewhere = bucket("main", 2, sameBytesAndTimes);
+        new Tenancy(bucket("main", 1, sameBytesAndTimes), shared, () -> {}, clock).require();
+
+        assertFails(ErrorCode.INVALID, "--take-stores", new Tenancy(elsewhere, shared, () -> {}, clock)::require);
+        new Whereabouts(elsewhere, shared).note();
+        new Tenancy(elsewhere, shared, () -> {}, clock).require();
+    }
+
+    /** Its endpoint is one of this test's, and finds nothing. */
+    private StorePlace bucket(String name, int endpoint, ObjectStore objects) {
+        objects.putIfAbsent(LayoutDescriptor.CLAIM, new byte[1]);
+        int port = endpoints
+                .computeIfAbsent(endpoint, any -> emptyServer())
+                .getAddress()
+                .getPort();
+        return new StorePlace(
+                StoreConfig.address("s3://" + name + "/?endpoint=http://127.0.0.1:" + port), objects, clock);
+    }
+
+    private static HttpServer emptyServer() {
+        try {
+            HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+            server.start();
+            return server;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @AfterEach
+    void stopEndpoints() {
+        endpoints.values().forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void aBucketAtSuchAnEndpointBeginsAnEraUnlessAServerVouchesForIt() {
+        ObjectStore objects = new MemoryStore();
+        BiFunction<Integer, Boolean, Era> join = (endpoint, hasPeers) -> new Eras(
+                        Stores.joined(
+                                StoreConfig.of(bucket("main", endpoint, objects).address()), any -> objects, clock),
+                        clock,
+                        () -> hasPeers)
+                .join();
+        Era first = join.apply(1, false);
+
+        assertThat(join.apply(2, true)).isEqualTo(first);
+        assertThat(join.apply(2, false)).isEqualTo(first);
+        assertThat(join.apply(3, false).firstInstant()).isPositive();
+    }
+
+    @Test
     void norIfItIsMadeOfHardLinks() throws IOException {
         Files.delete(folder.resolve("copy/layout/claim"));
         Files.createLink(folder.resolve("copy/layout/claim"), folder.resolve("main/layout/claim"));
@@ -400,7 +486,19 @@ class TenancyTest {
     }
 
     private Tenancy tenancyOn(String machine, ObjectStore main, StorePlace further) throws IOException {
-        Mounts mounts = new Mounts(Files.writeString(folder.resolve(machine), machine));
+        return tenancyOn(machine, folder.toRealPath().resolve("main").toString(), main, further);
+    }
+
+    /** What follows a comma in a machine's name is its boot. */
+    private Tenancy tenancyOn(String machine, String volume, ObjectStore main, StorePlace further) throws IOException {
+        Path system = Files.createTempDirectory(folder, "system");
+        Mounts mounts = new Mounts(
+                Files.writeString(system.resolve("boot"), machine),
+                List.of(Files.writeString(system.resolve("name"), machine.split(",", 2)[0])),
+                Files.writeString(
+                        system.resolve("mounts"),
+                        "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n2 1 8:1 /" + volume + " "
+                                + folder.toRealPath().resolve("main") + " rw - ext4 /dev/sda1 rw\n"));
         return new Tenancy(new StorePlace(at("main"), main, clock, mounts), further, () -> {}, clock);
     }
 

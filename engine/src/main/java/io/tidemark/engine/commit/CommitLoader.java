@@ -16,6 +16,7 @@ import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
+import io.tidemark.store.WholeObjects;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.store.wrapper.RepeatingStore;
@@ -29,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -165,15 +165,10 @@ final class CommitLoader {
     /** What went to a blank disk would be missing once the right one is back. The check runs beside the reads of the parts. */
     private List<CompletableFuture<?>> checkClaims() {
         StoreHealth stores = node.store().health();
-        Map<Integer, String> oneOfEachStore = new TreeMap<>();
-        Stream.concat(
-                        tokens.stream().flatMap(PartToken::locations),
-                        catalog == null
-                                ? Stream.empty()
-                                : catalog.sources().stream().map(ParquetSource::location))
-                .forEach(location ->
-                        stores.furtherStoreOf(location).ifPresent(store -> oneOfEachStore.put(store, location)));
-        return oneOfEachStore.values().stream()
+        Stream<String> locations = Stream.concat(
+                tokens.stream().flatMap(PartToken::locations),
+                catalog == null ? Stream.empty() : catalog.sources().stream().map(ParquetSource::location));
+        return WholeObjects.oneOfEachStore(node.store(), locations).stream()
                 .<CompletableFuture<?>>map(
                         location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))
                 .toList();

@@ -7,6 +7,7 @@ import io.tidemark.engine.settling.RoundsWithout;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
@@ -30,7 +31,8 @@ public record LivenessRepair(Term term) {
         TableState state = term.confirmedState();
         List<DamagedObjectException> damaged = new LivenessObjects(state)
                 .damaged(term.node(), term.readFaults()).stream()
-                        .filter(damage -> !new LostKeys(term).mend(damage.location()))
+                        .filter(damage ->
+                                !new LostKeys(term).mend(damage.location()) && !restore(state, damage.location()))
                         .toList();
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
 
@@ -48,6 +50,14 @@ public record LivenessRepair(Term term) {
         return damaged.stream()
                 .filter(damage -> left.contains(damage.location()))
                 .toList();
+    }
+
+    private boolean restore(TableState state, String location) {
+        return new LivenessObjects(state)
+                                .reads(FileQuery.withVectorIn(Set.of(location)))
+                                .get(location)
+                        instanceof ReadLiveness read
+                && new NewDeletes(term.node()).restore(location, read);
     }
 
     public static void requireNone(List<DamagedObjectException> left) {

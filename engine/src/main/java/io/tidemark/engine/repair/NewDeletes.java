@@ -2,12 +2,14 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.core.FifoMap;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
+import io.tidemark.store.Upload;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.change.DeletesMerged;
@@ -15,25 +17,28 @@ import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.VectorsGrown;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The objects into which a term's jobs move deletes. Each is read back before its record, which lets go of the earlier ones.
- * Its bytes are then held until those are deleted, so that {@link Successors} can write it again.
+ * It then gets a spare copy. No state names that, so cleanup deletes it with those earlier ones, once {@link Successors} allows.
  */
 public final class NewDeletes {
-    private static final long MOST_BYTES = 4 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(NewDeletes.class);
+    private static final String SPARE = ".spare";
+    private static final long BYTES_AT_A_TIME = 4 << 20;
     private static final int PARALLEL_OBJECTS = 8;
 
     private final NodeContext node;
-    private final FifoMap<String, byte[]> held = new FifoMap<>(MOST_BYTES, bytes -> bytes.length);
 
     public NewDeletes(NodeContext node) {
         this.node = node;
     }
 
-    /** Throws {@code unavailable} if the change names a damaged one. What is large, or gets no answer, is proved only at cleanup. */
+    /** Throws {@code unavailable} if the change names a damaged one. What gets no answer, or no room, is proved only at cleanup. */
     public void readBack(Change change) {
         Map<String, ReadLiveness> objects = switch (change) {
             case VectorsGrown grown -> ReadLiveness.byObject(List.of(), List.of(), grown.vectors().values().stream());
@@ -43,48 +48,72 @@ public final class NewDeletes {
             case DeletesMerged merged -> ReadLiveness.byObject(List.of(), merged.shards(), Stream.empty());
             default -> Map.of();
         };
-        if (!objects.isEmpty()
-                && objects.values().stream().mapToLong(ReadLiveness::bytes).sum() <= MOST_BYTES) {
-            node.scheduler().map(List.copyOf(objects.entrySet()), PARALLEL_OBJECTS, object -> {
-                readBack(object.getKey(), object.getValue());
-                return object;
-            });
-        }
+        boolean small = objects.values().stream().mapToLong(ReadLiveness::bytes).sum() <= BYTES_AT_A_TIME;
+        node.scheduler().map(List.copyOf(objects.entrySet()), small ? PARALLEL_OBJECTS : 2, object -> {
+            readBack(object.getKey(), object.getValue());
+            return object;
+        });
     }
 
     private void readBack(String location, ReadLiveness read) {
         try {
-            hold(
-                    location,
-                    Twins.either(
-                            () -> provenBytes(location, location, read),
-                            () -> provenBytes(Twins.of(location), location, read)));
+            Consumer<String> copyTo = Twins.either(
+                    () -> prove(location, location, read), () -> prove(Twins.of(location), location, read));
+            if (!node.store().health().shouldPassOver(spareOf(location))) {
+                copyTo.accept(spareOf(location));
+            }
         } catch (DamagedObjectException damage) {
             throw ErrorCode.UNAVAILABLE.error("A job's output was not recorded. " + damage.getMessage());
         } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
+            if (e.code() != ErrorCode.UNAVAILABLE && e.code() != ErrorCode.TOO_LARGE) {
                 throw e;
             }
         }
     }
 
-    private byte[] provenBytes(String copy, String location, ReadLiveness read) {
+    /** Writes both copies again, if there is a sound spare. */
+    boolean restore(String location, ReadLiveness read) {
+        try {
+            List.of(location, Twins.of(location)).forEach(prove(spareOf(location), location, read));
+        } catch (TidemarkException none) {
+            return false;
+        }
+        LOG.warn("{} and its twin were missing or damaged, and have been written again", location);
+        return true;
+    }
+
+    /** Reads one copy of an object, and returns what writes it under another name. */
+    private Consumer<String> prove(String copy, String location, ReadLiveness read) {
+        if (read.bytes() > BYTES_AT_A_TIME) {
+            read.run(TwinRepair.seeingOnly(node, copy));
+            return name -> copyInSteps(copy, name);
+        }
         byte[] bytes = node.store().get(copy);
         ObjectStore alone = new MemoryStore();
         alone.put(location, bytes);
         read.run(node.with(node.scheduler(), alone));
-        return bytes;
+        return name -> node.store().put(name, bytes);
     }
 
-    private synchronized void hold(String location, byte[] bytes) {
-        held.put(location, bytes);
+    private void copyInSteps(String from, String to) {
+        long size = node.store()
+                .stat(from)
+                .orElseThrow(() -> new MissingObjectException(from))
+                .size();
+        try (Upload upload = node.store().upload(to)) {
+            for (long offset = 0; offset < size; offset += BYTES_AT_A_TIME) {
+                byte[] bytes = node.store().read(new Slice(from, offset, Math.min(BYTES_AT_A_TIME, size - offset)));
+                upload.write(bytes, 0, bytes.length);
+            }
+            upload.finish();
+        }
     }
 
-    synchronized Optional<byte[]> bytesOf(String location) {
-        return Optional.ofNullable(held.get(location));
+    private static String spareOf(String location) {
+        return location.substring(0, location.lastIndexOf('.')) + SPARE;
     }
 
-    synchronized void release(String location) {
-        held.remove(location);
+    static boolean isSpare(String location) {
+        return location.endsWith(SPARE);
     }
 }

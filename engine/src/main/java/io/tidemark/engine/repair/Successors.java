@@ -42,13 +42,13 @@ public final class Successors {
     /** Hands on the other garbage first, which need not wait for the proof. A followed table's source still has its deletes. */
     public void sweep(Cleanup.Doomed doomed, Consumer<Cleanup.Doomed> sweep) {
         Set<String> twinned = doomed.locations().stream()
-                .filter(location -> Twins.isOne(location) && term.state().following() == null)
+                .filter(location -> (Twins.isOne(location) || NewDeletes.isSpare(location))
+                        && term.state().following() == null)
                 .collect(Collectors.toSet());
         Predicate<String> recordedDeletes =
                 location -> twinned.contains(location) || twinned.contains(Twins.of(location));
         List<String> forerunners =
                 doomed.locations().stream().filter(recordedDeletes).toList();
-        doomed.locations().forEach(newDeletes::release);
         sweep.accept(new Cleanup.Doomed(
                 doomed.instant(),
                 doomed.locations().stream().filter(recordedDeletes.negate()).toList()));
@@ -92,9 +92,7 @@ public final class Successors {
                 // One that has been replaced in its turn was read for that, and another round may have deleted it.
                 .filter(_ -> NamedObjects.twinned(term.confirmedState()).anyMatch(location::equals));
         Optional<DamagedObjectException> damage = look.get();
-        if (damage.isPresent() && newDeletes.bytesOf(location).orElse(null) instanceof byte[] bytes) {
-            Twins.put(term.node().store(), location, bytes);
-            LOG.warn("{} and its twin were missing or damaged, and have been written again", location);
+        if (damage.isPresent() && newDeletes.restore(location, read)) {
             damage = look.get();
         }
         if (damage.isPresent()) {
@@ -105,7 +103,6 @@ public final class Successors {
             return false;
         }
         proven.add(location);
-        newDeletes.release(location);
         return true;
     }
 }

@@ -89,7 +89,7 @@ public final class TwinRepair {
                                 copy,
                                 Set.copyOf(copies),
                                 ReadFaults.Patience.OF_UPKEEP,
-                                () -> read.run(seeingOnly(copy)))
+                                () -> read.run(seeingOnly(term.node(), copy)))
                         .isEmpty())
                 .toList();
     }
@@ -117,13 +117,12 @@ public final class TwinRepair {
     }
 
     /** Its readers find that copy under both names. */
-    private NodeContext seeingOnly(String copy) {
-        return term.node()
-                .with(term.scheduler(), new ForwardingStore(term.node().store()) {
-                    @Override
-                    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
-                        super.read(new Slice(copy, slice.offset(), slice.length()), etag, target, targetOffset);
-                    }
-                });
+    static NodeContext seeingOnly(NodeContext node, String copy) {
+        return node.with(node.scheduler(), new ForwardingStore(node.store()) {
+            @Override
+            public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+                super.read(new Slice(copy, slice.offset(), slice.length()), etag, target, targetOffset);
+            }
+        });
     }
 }

@@ -64,10 +64,7 @@ public final class Heartbeats implements AutoCloseable {
      */
     public void allowSkips() {
         if (storeLevel.read() < Fenced.SKIP_LEVEL) {
-            List<String> others = directory.urls();
-            if (!scheduler
-                    .map(others, Math.max(1, others.size()), url -> transport.healthy(url, INTERVAL))
-                    .contains(true)) {
+            if (!findsAServingPeer()) {
                 if (roster.ownLevel() < Fenced.SKIP_LEVEL) {
                     throw ErrorCode.INVALID.error(
                             "The store was restored or copied, and at feature level " + roster.ownLevel()
@@ -78,6 +75,14 @@ public final class Heartbeats implements AutoCloseable {
             }
         }
         roster.startAt(storeLevel.read());
+    }
+
+    /** Only a server that proves that it uses this very store counts. */
+    public boolean findsAServingPeer() {
+        List<String> others = directory.urls();
+        return scheduler
+                .map(others, Math.max(1, others.size()), url -> transport.healthy(url, INTERVAL))
+                .contains(true);
     }
 
     public void start() {

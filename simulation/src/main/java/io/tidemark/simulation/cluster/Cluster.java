@@ -89,7 +89,11 @@ public final class Cluster {
 
     /** Before the run. */
     public FurtherStores addStores(int dataStores, int uploadStores) {
-        stores = new FurtherStores(world, objects, dataStores, uploadStores);
+        return addStores(dataStores, uploadStores, false);
+    }
+
+    public FurtherStores addStores(int dataStores, int uploadStores, boolean logStore) {
+        stores = new FurtherStores(world, objects, dataStores, uploadStores, logStore);
         return stores;
     }
 

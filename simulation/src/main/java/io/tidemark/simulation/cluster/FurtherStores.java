@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * reads them, and each store shows only its own.
  */
 public final class FurtherStores {
-    private static final URI MAIN = address("main");
+    public static final URI MAIN = address("main");
+    public static final URI LOG = address("log");
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     public enum Absence {
@@ -55,9 +56,9 @@ public final class FurtherStores {
     private final Set<URI> forbidden = new HashSet<>();
     private final Set<URI> unclaimed = new HashSet<>();
 
-    FurtherStores(World world, ObjectStore objects, int dataStores, int uploadStores) {
-        StoreConfig wanted =
-                new StoreConfig(MAIN, null, addresses("data-", dataStores), addresses("uploads-", uploadStores));
+    FurtherStores(World world, ObjectStore objects, int dataStores, int uploadStores, boolean logStore) {
+        StoreConfig wanted = new StoreConfig(
+                MAIN, logStore ? LOG : null, addresses("data-", dataStores), addresses("uploads-", uploadStores));
         Scheduler scheduler = new InlineScheduler(world);
         this.config = Stores.establish(wanted, address -> new Share(address, objects, "", scheduler), scheduler);
     }
@@ -192,7 +193,9 @@ public final class FurtherStores {
         }
 
         private String nameOf(String location) {
-            return address.equals(MAIN) || location.startsWith(TablePaths.ALL)
+            return address.equals(MAIN)
+                            || location.startsWith(TablePaths.ALL)
+                            || (address.equals(LOG) && !location.startsWith("layout/"))
                     ? location
                     : address.getHost() + "/" + location;
         }

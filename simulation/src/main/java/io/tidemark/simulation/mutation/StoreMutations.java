@@ -12,7 +12,7 @@ final class StoreMutations {
                             "store-claim",
                             "An object is missing only if its store still has its claim",
                             "Believe the store",
-                            new Edit("WatchedStore", "return presence == null ? read", "return read != null ? read")),
+                            new Edit("WatchedStore", "return !doubtsAbsence ? read", "return read != null ? read")),
                     new Mutation(
                             "twins-apart",
                             "An object and its twin lie in two stores",

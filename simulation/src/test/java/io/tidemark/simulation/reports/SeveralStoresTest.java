@@ -271,8 +271,14 @@ class SeveralStoresTest {
             assertThat(calls)
                     .filteredOn(
                             call -> call.from().equals(story.cluster.sequencer().name())
-                                    && call.subject().matches(".*(@retired/|layout/claim)"))
+                                    && call.subject().matches(".*(@retired/|/layout/claim)"))
                     .hasSizeLessThanOrEqualTo(3 * (int) renewals + 2 * 20);
+            assertThat(calls)
+                    .as("looks at the store of the log, for commits and for the upkeep beside them")
+                    .filteredOn(
+                            call -> call.from().equals(story.cluster.sequencer().name())
+                                    && call.subject().equals("layout/claim"))
+                    .hasSizeLessThanOrEqualTo(2 * 20);
         });
     }
 

@@ -9,12 +9,14 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
+import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.Retention;
 import java.io.IOException;
@@ -68,7 +70,39 @@ class SuccessorsTest {
 
     @ParameterizedTest
     @EnumSource
-    void itsForerunnerStaysWhileNoServerHasItsBytes(Step step) {
+    void soItIsByTheNextSequencer(Step step) {
+        before(step, (story, forerunner) -> {
+            step.take(story);
+            copiesOfOutputs(step, story).forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
+            restartAll(story);
+
+            story.client.execute(new Clean(0L, false));
+
+            assertThat(story.cluster.stores(forerunner)).isFalse();
+            assertThat(spares(story)).isEmpty();
+            restartAll(story);
+            assertThat(story.equalTo("id", 1)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void andByARepair(Step step) {
+        before(step, (story, _) -> {
+            step.take(story);
+            copiesOfOutputs(step, story).forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
+            restartAll(story);
+
+            story.client.execute(new Repair(List.of(), false, false));
+
+            restartAll(story);
+            assertThat(story.equalTo("id", 1)).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsForerunnerStaysWhileNoCopyCanBeRead(Step step) {
         before(step, (story, forerunner) -> {
             step.take(story);
             copiesOfOutputs(step, story).forEach(copy -> story.cluster.faults().spoil(copy, 0, FOR_GOOD));
@@ -129,6 +163,12 @@ class SuccessorsTest {
         return NamedObjects.twinned(story.state())
                 .filter(location -> location.endsWith(step.output))
                 .flatMap(location -> Stream.of(location, Twins.of(location)));
+    }
+
+    private static Stream<String> spares(Story story) {
+        return story.client.store().list(story.state().paths().work(), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> location.endsWith(".spare"));
     }
 
     private static void restartAll(Story story) {

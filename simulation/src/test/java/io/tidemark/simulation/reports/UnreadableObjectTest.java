@@ -276,7 +276,7 @@ class UnreadableObjectTest {
             story.write(row(1, "again"));
             story.compact();
             long horizon = story.state().horizon();
-            Predicate<String> vectors = location -> location.contains(".vectors");
+            Predicate<String> vectors = location -> location.contains(".vectors") || location.endsWith(".spare");
             breakReads(story, vectors, withAReply);
             story.cluster
                     .faults()

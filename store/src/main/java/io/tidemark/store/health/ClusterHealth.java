@@ -61,6 +61,7 @@ public final class ClusterHealth implements StoreHealth {
         this.scheduler = scheduler;
         this.named = named;
         this.holder = holder;
+
         stores.forEach(store -> members.add(new Member(store, vital.contains(store))));
         for (Member member : members) {
             members.stream()
@@ -162,6 +163,18 @@ public final class ClusterHealth implements StoreHealth {
         memberOf(location, holder)
                 .filter(member -> !member.store.equals(holder.apply("log/")))
                 .ifPresent(member -> WatchedStore.requireClaim(member.store));
+    }
+
+    @Override
+    public boolean logsAreClaimed() {
+        return !logsMayBeBlank()
+                || holder.apply("log/").stat(WatchedStore.CLAIM).isPresent();
+    }
+
+    /** A folder looks after that itself. */
+    @Override
+    public boolean logsMayBeBlank() {
+        return holder.apply("log/") instanceof WatchedStore logs && logs.isBucket();
     }
 
     @Override

@@ -71,6 +71,16 @@ public interface StoreHealth {
     /** Throws unless the store of that object still has its claim, which a blank disk lacks. */
     default void requireClaimBeside(String location) {}
 
+    /** Whether the store of the logs still has its claim. A blank bucket takes any slot, and lacks every other. */
+    default boolean logsAreClaimed() {
+        return true;
+    }
+
+    /** Whether {@link #logsAreClaimed} makes a request. */
+    default boolean logsMayBeBlank() {
+        return false;
+    }
+
     /** Whether two objects would share a store, though another could take one. */
     default boolean crowds(String location, String other) {
         return false;

@@ -43,12 +43,21 @@ public final class WatchedStore extends ForwardingStore {
     private final Outstanding listings;
     private final Deque<Duration> writeTimes = new ArrayDeque<>();
     private final @Nullable Presence presence;
+    private final boolean doubtsAbsence;
+    private final boolean bucket;
     private volatile @Nullable Runnable unpassedCheck;
     private volatile boolean retired;
 
     /** @param check for a data or upload store, which may be away. It must pass once before the store is used. */
     public WatchedStore(ObjectStore inner, Scheduler scheduler, @Nullable Runnable check) {
+        this(inner, scheduler, check, check != null);
+    }
+
+    /** @param doubtsAbsence whether an object is missing only if the claim is there */
+    public WatchedStore(ObjectStore inner, Scheduler scheduler, @Nullable Runnable check, boolean doubtsAbsence) {
         super(inner);
+        this.doubtsAbsence = doubtsAbsence;
+        this.bucket = Locations.isS3Uri(inner.uriOf(""));
         this.scheduler = scheduler;
         this.reads = new Outstanding(scheduler);
         this.writes = new Outstanding(scheduler);
@@ -75,6 +84,10 @@ public final class WatchedStore extends ForwardingStore {
 
     public boolean isRetired() {
         return retired;
+    }
+
+    boolean isBucket() {
+        return bucket;
     }
 
     Optional<Presence> presence() {
@@ -207,7 +220,7 @@ public final class WatchedStore extends ForwardingStore {
 
     /** A store that has come up with the wrong disk lacks every object. It may get the right one between two requests. */
     private <T> Supplier<T> doubtingAbsence(Supplier<T> read) {
-        return presence == null
+        return !doubtsAbsence
                 ? read
                 : () -> {
                     try {
@@ -224,13 +237,15 @@ public final class WatchedStore extends ForwardingStore {
     }
 
     public static ObjectInfo requireClaim(ObjectStore store) {
-        return store.stat(CLAIM)
-                .orElseThrow(() -> new StoreFault(
-                        StoreFault.Kind.AWAY,
-                        null,
-                        "The store " + store.uriOf("") + " lacks its " + CLAIM
-                                + ", so it was emptied or has the wrong disk",
-                        null));
+        return store.stat(CLAIM).orElseThrow(() -> unclaimed(store.uriOf("")));
+    }
+
+    public static StoreFault unclaimed(String store) {
+        return new StoreFault(
+                StoreFault.Kind.AWAY,
+                null,
+                "The store " + store + " lacks its " + CLAIM + ", so it was emptied or has the wrong disk",
+                null);
     }
 
     private <T> Supplier<T> claimed(Supplier<T> request) {

@@ -2,6 +2,7 @@ package io.tidemark.timeline.log;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.store.health.WatchedStore;
 import io.tidemark.timeline.log.SlotNotes.Note;
 import java.time.Duration;
 import java.util.List;
@@ -152,10 +153,33 @@ final class LossCheck {
         return lookFor(slot, () -> log.copies().has(slot));
     }
 
+    /** Starts to ask whether the store is the log's own, and no blank one. Running the result throws if it is not. */
+    Runnable askAboutClaim() {
+        if (!log.stores().logsMayBeBlank()) {
+            return () -> {};
+        }
+        CompletableFuture<?> asked = scheduler.start(this::requireClaim);
+        return () -> scheduler.await(asked);
+    }
+
+    private void requireClaim() {
+        if (!log.stores().logsAreClaimed()) {
+            throw WatchedStore.unclaimed("of the logs");
+        }
+    }
+
+    /** A sequencer may have put it into a blank store before it noticed. */
+    private void reachIfClaimed(long slot) {
+        if (slot > mustReach()) {
+            requireClaim();
+            reachAtLeast(slot);
+        }
+    }
+
     private Runnable lookFor(long slot, BooleanSupplier sign) {
         Runnable ask = () -> {
             if (sign.getAsBoolean()) {
-                reachAtLeast(slot);
+                reachIfClaimed(slot);
             }
         };
         if (log.nearWitness().isNear()) {
@@ -228,8 +252,8 @@ final class LossCheck {
         if (hasWitness && !overdueListing.isDone()) {
             return;
         }
-        CompletableFuture<?> listing = scheduler.start(
-                () -> reachAtLeast(log.highestSlotAfter(known.slot() > 0 ? known.slot() : log.latestCheckpointSlot())));
+        CompletableFuture<?> listing = scheduler.start(() ->
+                reachIfClaimed(log.highestSlotAfter(known.slot() > 0 ? known.slot() : log.latestCheckpointSlot())));
         while (!scheduler.awaitDone(listing, LISTING_WAIT)) {
             if (hasWitness) {
                 overdueListing = listing;

@@ -81,7 +81,14 @@ final class SlotWriter {
         if (copies) {
             lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
         }
+        CompletableFuture<Boolean> claimed = log.stores().logsMayBeBlank()
+                ? scheduler.fork(this::isStoreClaimed)
+                : CompletableFuture.completedFuture(true);
         if (!put(slot, bytes)) {
+            return false;
+        }
+        // A slow put may have been sent again, to a store that came back blank.
+        if (!scheduler.await(claimed) || (scheduler.since(putNanos).compareTo(OVERDUE) >= 0 && !isStoreClaimed())) {
             return false;
         }
         boolean copied = copies && yieldsTrue(lastCopy, WitnessWriter.LONGEST_WAIT);
@@ -159,6 +166,11 @@ final class SlotWriter {
                 () -> log.tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))));
+    }
+
+    private boolean isStoreClaimed() {
+        return !log.stores().logsMayBeBlank()
+                || promptly(() -> Optional.of(log.stores().logsAreClaimed()));
     }
 
     private boolean isAboveBoundary(long slot) {

@@ -9,6 +9,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
@@ -301,6 +302,10 @@ public final class TableLog {
     /** The one in the log's own store, which commits and reads wait for. With one store it is the only one. */
     Witness nearWitness() {
         return nearWitness;
+    }
+
+    StoreHealth stores() {
+        return store.health();
     }
 
     SlotCopies copies() {

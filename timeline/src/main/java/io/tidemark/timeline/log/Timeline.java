@@ -325,7 +325,9 @@ public final class Timeline {
         if (light) {
             Runnable awaitWitness = losses.askAboutAbsent(from.slot() + batches.size() + 1);
             Runnable awaitAnnounced = announce(from.slot() + batches.size());
+            Runnable awaitClaim = losses.askAboutClaim();
             if (log.trusts(from.slot() + 1)) {
+                awaitClaim.run();
                 awaitAnnounced.run();
                 Head end = advance(replay(from, batches));
                 awaitWitness.run();
@@ -351,10 +353,12 @@ public final class Timeline {
             List<byte[]> batches = readAfter(reached.slot());
             Runnable awaitWitness = losses.askAboutAbsent(reached.slot() + batches.size() + 1);
             Runnable awaitAnnounced = announce(reached.slot() + batches.size());
+            Runnable awaitClaim = losses.askAboutClaim();
             if (!log.trusts(reached.slot() + 1)) {
                 reached = checkpointAfter(reached).orElseThrow(log::missingCheckpoint);
                 continue;
             }
+            awaitClaim.run();
             reached = replay(reached, batches);
             if (batches.size() < SLOTS_PER_BOUNDARY_CHECK) {
                 awaitWitness.run();

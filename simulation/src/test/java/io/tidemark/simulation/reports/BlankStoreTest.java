@@ -1,0 +1,109 @@
+package io.tidemark.simulation.reports;
+
+import static io.tidemark.simulation.reports.Story.row;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.core.SystemScheduler;
+import io.tidemark.simulation.cluster.Client;
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.simulation.cluster.FurtherStores;
+import io.tidemark.simulation.model.Write;
+import io.tidemark.store.ClusterStore;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.StoreConfig;
+import io.tidemark.store.Stores;
+import io.tidemark.store.health.WatchedStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
+import io.tidemark.timeline.log.TableLog;
+import io.tidemark.timeline.log.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An address leads to an empty bucket for a while. It takes writes, and only its lack of a claim shows it. */
+class BlankStoreTest {
+    enum Blank {
+        MAIN_STORE_WITH_THE_LOG,
+        MAIN_STORE_BESIDE_THE_LOG,
+        LOG_STORE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noCommitIsAcknowledged(Blank blank) {
+        tell(blank, (story, swap) -> {
+            Write write = story.request(story.upload(story.spec(), row(1, "second")));
+            Runnable swapBack = swap.get();
+
+            CompletableFuture<Long> commit = story.meanwhile(writer -> writer.commit(write));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            assertThat(commit.state()).isNotEqualTo(Future.State.SUCCESS);
+
+            swapBack.run();
+            story.await("the commit", () -> Client.succeeds(() -> story.client.commit(write)));
+        });
+    }
+
+    @Test
+    void aBlankLogDoesNotPassForOneThatHasEnded() {
+        tell(Blank.LOG_STORE, (story, swap) -> {
+            Timeline reader = new Timeline(
+                    new TableLog(story.client.store(), story.state().id()), story.client.process());
+            reader.fresh();
+            Runnable swapBack = swap.get();
+
+            assertThatThrownBy(reader::fresh).hasMessageContaining("wrong disk");
+
+            swapBack.run();
+            reader.fresh();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"tables/t/work/a", "tables/t/released/a", "log/t/checkpoints/a", "log/t/pages/a", "catalog/t/a"})
+    void noOtherWriteSucceeds(String location) {
+        ObjectStore bucket = new MemoryStore();
+        ObjectStore swappedByAWrite = new ForwardingStore(bucket) {
+            @Override
+            protected <T> T around(RequestKind kind, long bytes, Supplier<T> request) {
+                if (Set.of(RequestKind.PUT, RequestKind.PUT_IF_ABSENT, RequestKind.UPLOAD)
+                        .contains(kind)) {
+                    bucket.delete(List.of(WatchedStore.CLAIM));
+                }
+                return request.get();
+            }
+        };
+        try (ClusterStore store =
+                Stores.joined(StoreConfig.of(FurtherStores.MAIN), _ -> swappedByAWrite, new SystemScheduler())) {
+            for (Runnable write : List.<Runnable>of(
+                    () -> store.put(location, new byte[1]),
+                    () -> store.putIfAbsent(location, new byte[1]),
+                    () -> store.upload(location).finish())) {
+                bucket.put(WatchedStore.CLAIM, new byte[1]);
+                assertThatThrownBy(write::run).hasMessageContaining("wrong disk");
+            }
+        }
+    }
+
+    private static void tell(Blank blank, BiConsumer<Story, Supplier<Runnable>> script) {
+        Cluster cluster = Story.ofQuickNodes(1, Story.TAGGED);
+        FurtherStores stores = cluster.addStores(0, 0, blank != Blank.MAIN_STORE_WITH_THE_LOG);
+        Story.tell(cluster, 2, story -> {
+            story.write(row(0, "first"));
+            script.accept(
+                    story, () -> stores.hideClaimOf(blank == Blank.LOG_STORE ? FurtherStores.LOG : FurtherStores.MAIN));
+        });
+    }
+}
