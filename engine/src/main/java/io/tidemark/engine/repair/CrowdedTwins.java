@@ -1,6 +1,8 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.engine.job.Job;
@@ -78,8 +80,8 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
                     .forEach(copied -> copied.ifPresent(newNames::putAll));
             UnaryOperator<Slice> moved = slice -> new Slice(
                     newNames.getOrDefault(slice.location(), slice.location()), slice.offset(), slice.length());
-            job.awaitAll(Stream.of(vectors(job, newNames.keySet(), moved), runs(job, moved), keys(job, moved))
-                    .flatMap(records -> records)
+            vectors(job, newNames.keySet(), moved).forEach(this::record);
+            job.awaitAll(Stream.concat(runs(job, moved), keys(job, moved))
                     .map(job::record)
                     .toList());
         });
@@ -109,8 +111,23 @@ public record CrowdedTwins(Term term, Consumer<Consumer<Job>> inPlaceOfFolding) 
                                 == 2);
     }
 
-    /** Each record names how far its files were folded, so that it gives way to a follower's newer vector. */
-    private static Stream<Change> vectors(Job job, Set<String> objects, UnaryOperator<Slice> moved) {
+    /** A follower writes vectors under a pin of its own. */
+    private void record(VectorsGrown move) {
+        try {
+            term.record(move);
+        } catch (TidemarkException e) {
+            VectorsGrown rest = move.notOvertakenIn(term.state());
+            if (e.code() != ErrorCode.REFUSED || rest.equals(move)) {
+                throw e;
+            }
+            if (!rest.files().isEmpty()) {
+                record(rest);
+            }
+        }
+    }
+
+    /** Each record names how far its files were folded, so that it advances none. */
+    private static Stream<VectorsGrown> vectors(Job job, Set<String> objects, UnaryOperator<Slice> moved) {
         Map<Long, Map<Long, VectorRef>> byFolding = new TreeMap<>();
         job.snapshot().retainedFiles(FileQuery.withVectorIn(objects)).forEach(file -> {
             VectorRef old = Objects.requireNonNull(file.vector());

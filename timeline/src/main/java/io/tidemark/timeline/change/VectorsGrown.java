@@ -6,6 +6,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The outcome of one task that folds deletes into vectors.
@@ -22,7 +23,28 @@ public record VectorsGrown(long pin, long through, List<Long> files, Map<Long, V
     @Override
     public Verdict decide(TableState state) {
         Checks.pin(state, pin);
+        Checks.require(vectors.keySet().stream().noneMatch(id -> isOvertaken(state, id)), "A file has a newer vector");
         return Verdict.RECORD;
+    }
+
+    /** Without the files from which a follower has deleted further rows. */
+    public VectorsGrown notOvertakenIn(TableState state) {
+        Map<Long, VectorRef> left = new TreeMap<>(vectors);
+        left.keySet().removeIf(id -> isOvertaken(state, id));
+        return new VectorsGrown(
+                pin,
+                through,
+                files.stream().filter(id -> !isOvertaken(state, id)).toList(),
+                left);
+    }
+
+    /** A follower advances a file's folding only if its source deletes by key. */
+    private boolean isOvertaken(TableState state, long id) {
+        return state.following() != null
+                && vectors.get(id) instanceof VectorRef vector
+                && state.file(id) instanceof DataFile file
+                && file.foldedThrough() <= through
+                && file.deadRows() > vector.deadRows();
     }
 
     @Override
