@@ -6,7 +6,7 @@
 
 **Fix.** It looks at the state once more, and goes on with a scan of that debt.
 
-**What remains** (`known-bugs/operator/51`). A run of over 4 million rows is not discarded, since each lookup in the range [would read the whole table](../decisions/repairing-and-resuming-large-runs.md). Those fail until the shard is rebuilt.
+**What remained** was [fixed later](lookups-failed-while-a-shard-was-rebuilt.md). A run of over 4 million rows is not discarded, since each lookup in the range [would read the whole table](../decisions/repairing-and-resuming-large-runs.md). Those failed until the shard was rebuilt.
 
 **Cost.** That lookup scans the run's files, where it failed at once. We did not time it.
 

@@ -77,6 +77,14 @@ final class CpuShare {
         }
     }
 
+    /** Takes back what {@link #brief} has granted. */
+    void endBrief() {
+        Meter meter = meters.get();
+        if (meter != null) {
+            meter.request.limitFree(FREE_NANOS);
+        }
+    }
+
     /** For work that another thread does for this one's request. */
     <T> Supplier<T> handOn(Supplier<T> work) {
         Meter parent = meters.get();

@@ -32,6 +32,8 @@ public enum HeapAccount {
     SORTS(LASTING, 8),
     /** The bytes and decoded blocks of the inputs of merges. */
     MERGES(LASTING, 8),
+    /** The pages that sorts are reading, and the pieces that are kept for merges. */
+    BUILD_BUFFERS(LASTING, 6),
     /** Rows of whole files that may be dead, until their keys have been compared. */
     DOUBTS(LASTING, 4),
     /** The unsettled keys of all tables. */

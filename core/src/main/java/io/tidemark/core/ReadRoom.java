@@ -4,7 +4,6 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,22 +102,6 @@ public final class ReadRoom implements Allowance, AutoCloseable {
     /** @param mostBytes of what it takes itself, apart from its own parts */
     public ReadRoom part(long mostBytes) {
         return new ReadRoom(this, mostBytes);
-    }
-
-    /** Asks the other allowance first, since only that can tell what will never fit. */
-    public Allowance after(Allowance other) {
-        return new Allowance() {
-            @Override
-            public void take(long bytes) {
-                other.take(bytes);
-                ReadRoom.this.take(bytes);
-            }
-
-            @Override
-            public <T> T spend(long bytes, Supplier<T> allocation) {
-                return other.spend(bytes, () -> ReadRoom.this.spend(bytes, allocation));
-            }
-        };
     }
 
     @Override

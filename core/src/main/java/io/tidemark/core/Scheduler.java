@@ -43,6 +43,11 @@ public interface Scheduler {
         return work.get();
     }
 
+    /** For a part of such work that has proved not to be brief. It runs with no turn, and as part of a large request. */
+    default void outOfTurn(Runnable work) {
+        work.run();
+    }
+
     /** Makes a call that waits for the network, and lets another thread have this one's turn meanwhile. */
     default <T> T blocking(Supplier<T> call) {
         return call.get();

@@ -162,6 +162,15 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public void outOfTurn(Runnable work) {
+        share.endBrief();
+        turns.without(() -> {
+            work.run();
+            return true;
+        });
+    }
+
+    @Override
     public Bound bound(BooleanSupplier wanted) {
         return share.bound(wanted);
     }

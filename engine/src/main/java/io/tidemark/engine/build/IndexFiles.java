@@ -110,6 +110,11 @@ public record IndexFiles(
     }
 
     @Override
+    public String subject() {
+        return "IndexFiles for index " + index.id();
+    }
+
+    @Override
     public Class<Shards> resultType() {
         return Shards.class;
     }

@@ -273,8 +273,7 @@ final class CandidateFinder {
     private DataFile scan(DataFile file, AddressWindow window) {
         if (window.wants(file.id())) {
             trace.scannedDebt(file);
-            new DebtScan(view.readers(), index.spec(), remaining)
-                    .find(file, position -> window.accept(file.id(), position));
+            new DebtScan(view, index.spec(), remaining).find(file, position -> window.accept(file.id(), position));
         }
         return file;
     }

@@ -1,9 +1,11 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.CacheKey;
-import io.tidemark.engine.liveness.Readers;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
@@ -12,6 +14,8 @@ import io.tidemark.timeline.state.DataFile;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a file that no run covers, by reading its indexed columns. */
 final class DebtScan {
@@ -22,31 +26,30 @@ final class DebtScan {
 
     private record HashesKey(ParquetSource origin, IndexTerms terms) implements CacheKey {}
 
-    private final Readers readers;
+    private final TableView view;
+    private final FileEntries all;
     private final IndexSpec index;
     private final KeyRanges ranges;
 
-    DebtScan(Readers readers, IndexSpec index, KeyRanges ranges) {
-        this.readers = readers;
+    DebtScan(TableView view, IndexSpec index, KeyRanges ranges) {
+        this.view = view;
+        this.all = new FileEntries(view.readers(), index.terms(), List.of());
         this.index = index;
         this.ranges = ranges;
     }
 
     /** As from a run, the positions for a hash index are only candidates. */
     void find(DataFile file, IntConsumer positions) {
-        if (index.layout() != Layout.HASH || index.terms().ofElements() || file.rows() > MAX_ROWS_TO_KEEP) {
-            new FileEntries(readers, index.terms(), List.of()).forEach(file.source(), (position, bytes, start, end) -> {
+        long[] entries = keptHashes(file);
+        if (entries == null) {
+            all.forEach(view, file, ranges::contains, (position, bytes, start, end) -> {
                 if (ranges.contains(bytes, start, end)) {
                     positions.accept(position);
                 }
             });
             return;
         }
-        long[] entries = readers.cache()
-                .get(
-                        new HashesKey(file.source(), index.terms()),
-                        () -> sortedEntries(file),
-                        kept -> (long) kept.length * Long.BYTES);
+
         for (KeyRange key : ranges.ranges()) {
             long first = entry(KeyHash.of(key.from()), 0);
             int found = Arrays.binarySearch(entries, first);
@@ -58,12 +61,30 @@ final class DebtScan {
         }
     }
 
+    private long @Nullable [] keptHashes(DataFile file) {
+        if (index.layout() != Layout.HASH || index.terms().ofElements() || file.rows() > MAX_ROWS_TO_KEEP) {
+            return null;
+        }
+        try {
+            return view.readers()
+                    .cache()
+                    .get(
+                            new HashesKey(file.source(), index.terms()),
+                            () -> sortedEntries(file),
+                            kept -> (long) kept.length * Long.BYTES);
+        } catch (DamagedObjectException damage) {
+            if (FileEntries.mayLieInAValue(damage)) {
+                return null;
+            }
+            throw damage;
+        }
+    }
+
     private long[] sortedEntries(DataFile file) {
         long[] entries = new long[file.rows()];
-        index.terms()
-                .scan(readers.parquet().open(file.source()), List.of())
-                .forEach((position, bytes, start, end) ->
-                        entries[position] = entry(KeyHash.of(bytes, start, end), position));
+        KeyVisitor hashing =
+                (position, bytes, start, end) -> entries[position] = entry(KeyHash.of(bytes, start, end), position);
+        all.scan(file.source(), UnaryOperator.identity(), (batch, first) -> batch.forEach(first, hashing));
         Arrays.sort(entries);
         return entries;
     }

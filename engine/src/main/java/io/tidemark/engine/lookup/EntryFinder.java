@@ -38,6 +38,7 @@ final class EntryFinder {
 
     private final TableView view;
     private final IndexSpec spec;
+    private final KeyRanges keys;
     private final ReadTrace trace;
     private final CandidateFinder places;
     private final List<Search> searches = new ArrayList<>();
@@ -51,6 +52,7 @@ final class EntryFinder {
     EntryFinder(TableView view, Index index, KeyRanges ranges, LongPredicate files, ReadTrace trace) {
         this.view = view;
         this.spec = index.spec();
+        this.keys = ranges;
         this.trace = trace;
         this.recordKeys = ranges.allExact() && spec.encodesKeyOf(view.state().schema())
                 ? ranges.ranges().size()
@@ -180,7 +182,7 @@ final class EntryFinder {
     private DataFile scan(DataFile file, KeyRanges ranges, Collector collector) {
         trace.scannedDebt(file);
         new FileEntries(view.readers(), spec.terms(), spec.carried())
-                .forEach(file.source(), (position, bytes, start, end) -> {
+                .forEach(view, file, keys::contains, (position, bytes, start, end) -> {
                     if (ranges.contains(bytes, start, end)) {
                         collector.accept(bytes, start, end, file.id(), position);
                     }

@@ -1,9 +1,20 @@
 package io.tidemark.engine.lookup;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.NoRoomException;
+import io.tidemark.core.ReadRoom;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import io.tidemark.engine.liveness.Readers;
+import io.tidemark.engine.liveness.TableView;
+import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyFilter;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.parquet.ParquetSource;
@@ -12,14 +23,19 @@ import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Run;
 import io.tidemark.format.run.Shard;
 import io.tidemark.format.schema.Column;
+import io.tidemark.timeline.state.DataFile;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Gives the entries of one file, in row order. Every lookup needs those of debt until a worker has indexed the file, as with
@@ -30,6 +46,15 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     private static final int SHARE_OF_CACHE = 16;
     private static final long BYTES_TO_LOAD_A_ROW = 512;
 
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int LONGEST_PAUSE_MILLIS = 200;
+
+    private static final class TooManyToKeep extends RuntimeException {
+        TooManyToKeep() {
+            super(null, null, false, false);
+        }
+    }
+
     private record Key(ParquetSource origin, IndexTerms terms, List<Column> carried) implements CacheKey {}
 
     /** A guess at the heap that keeping them takes for a moment. */
@@ -37,12 +62,114 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
         return file.rows() > MOST_ROWS_TO_KEEP ? 0 : BYTES_TO_LOAD_A_ROW * file.rows();
     }
 
-    void forEach(ParquetSource file, KeyVisitor visitor) {
-        Optional<KeyBatch> kept = keep(file);
-        if (kept.isPresent()) {
-            kept.get().forEach(0, visitor);
-        } else {
-            scan(file).forEach(visitor);
+    /**
+     * Gives at least the entries of live rows whose keys pass the test. Those of a list may come more than once.
+     */
+    void forEach(TableView view, DataFile file, KeyFilter sought, KeyVisitor visitor) {
+        int[] rowsDone = {0};
+        try {
+            keep(file.source())
+                    .ifPresentOrElse(
+                            kept -> kept.forEach(0, visitor),
+                            () -> search(file.source(), scan -> scan.seeking(sought), (batch, position) -> {
+                                batch.forEach(position, visitor);
+                                rowsDone[0] = position + batch.rows();
+                            }));
+        } catch (DamagedObjectException damage) {
+            if (!mayLieInAValue(damage)) {
+                throw damage;
+            }
+            readers.scheduler().outOfTurn(() -> forEachOfNeededRows(view, file, rowsDone[0], sought, visitor));
+        }
+    }
+
+    static boolean mayLieInAValue(DamagedObjectException damage) {
+        return damage.getCause() != null && StoreFault.behind(damage).isEmpty();
+    }
+
+    /** A value that cannot be read fails only the lookups that may match its row, and only while that row is live. */
+    private void forEachOfNeededRows(TableView view, DataFile file, int from, KeyFilter sought, KeyVisitor visitor) {
+        RoaringBitmap needed = mayMatch(file.source(), sought);
+        needed.remove(0L, from);
+        needed.andNot(view.liveness().vectors(List.of(file)).getFirst().deadAt(view.instant()));
+        List<Column> columns = RowFetcher.union(terms.sources(), carried);
+        KeyBatchBuilder keys = terms.keysOfRows(columns, new KeyBuffer());
+        try (ReadRoom room = ReadRoom.frugalIn(readers.scheduler().heap())) {
+            Iterator<Object[]> rows = readers.parquet()
+                    .open(file.source())
+                    .rowsSkipping(columns, position -> !needed.contains(position), room);
+            for (int position = 0; !needed.isEmpty() && position <= needed.last(); position++) {
+                Object[] row = rows.next();
+                if (needed.contains(position)) {
+                    keys.visit(row, position, carried.isEmpty() ? visitor : carrying(columns, row, sought, visitor));
+                }
+            }
+        }
+    }
+
+    private KeyVisitor carrying(List<Column> columns, Object[] row, KeyFilter sought, KeyVisitor visitor) {
+        KeyBatchBuilder values = IndexTerms.of(carried).keysOfRows(columns, KeyBuffer.keepingSignedZeros());
+        values.add(row);
+        CoveringKeys covering = new CoveringKeys(Allowance.CLAIMED);
+        return (position, bytes, start, end) -> {
+            if (sought.passes(bytes, start, end)) {
+                covering.join(new KeyBatch(bytes, new int[] {start, end}, 1), values.batch(), 0)
+                        .forEach(position, visitor);
+            }
+        };
+    }
+
+    private RoaringBitmap mayMatch(ParquetSource file, KeyFilter sought) {
+        RoaringBitmap rows = new RoaringBitmap();
+        KeyVisitor noting = (position, bytes, start, end) -> {
+            if (sought.passes(bytes, start, end)) {
+                rows.add(position);
+            }
+        };
+        try {
+            new FileEntries(readers, terms, List.of())
+                    .search(
+                            file,
+                            scan -> scan.seeking(sought).rounding(),
+                            (batch, first) -> batch.forEach(first, noting));
+            return rows;
+        } catch (DamagedObjectException unknown) {
+            return RoaringBitmap.bitmapOfRange(0, file.rows());
+        }
+    }
+
+    /** For one lookup alone, so it yields to the others. */
+    private void search(ParquetSource file, UnaryOperator<KeyScan> options, ObjIntConsumer<KeyBatch> use) {
+        Scheduler scheduler = readers.scheduler();
+        scheduler.outOfTurn(() -> scan(file, options, (batch, position) -> {
+            scheduler.betweenSteps();
+            use.accept(batch, position);
+        }));
+    }
+
+    /** Gives each batch with its first row. If memory is short, it gives back all that it holds, waits, and goes on from that row. */
+    void scan(ParquetSource file, UnaryOperator<KeyScan> options, ObjIntConsumer<KeyBatch> use) {
+        Scheduler scheduler = readers.scheduler();
+        long startNanos = scheduler.nanoTime();
+        int[] rowsDone = {0};
+        while (true) {
+            try (ReadRoom room = ReadRoom.frugalIn(scheduler.heap())) {
+                options.apply(terms.scan(readers.parquet().open(file), carried))
+                        .countedIn(room)
+                        .run(rowsDone[0], Integer.MAX_VALUE, batch -> {
+                            use.accept(batch, rowsDone[0]);
+                            rowsDone[0] += batch.rows();
+                        });
+                return;
+            } catch (NoRoomException refusal) {
+                if (refusal.code() != ErrorCode.UNAVAILABLE
+                        || scheduler.since(startNanos).compareTo(PATIENCE) > 0) {
+                    throw refusal;
+                }
+                // Not on this thread, which holds the lock of its own answer.
+                scheduler.start(ReadRoom::askAllToMakeWay);
+                scheduler.sleep(Duration.ofMillis(1 + scheduler.random().nextInt(LONGEST_PAUSE_MILLIS)));
+            }
         }
     }
 
@@ -99,33 +226,32 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     }
 
     private Optional<KeyBatch> read(ParquetSource file) {
+        try (ReadRoom memory = ReadRoom.holding(readers.scheduler().heap(), 0)) {
+            return read(file, new KeyBuffer(memory));
+        }
+    }
+
+    private Optional<KeyBatch> read(ParquetSource file, KeyBuffer all) {
         long room = room();
-        KeyBuffer all = new KeyBuffer();
-        BooleanSupplier fits =
-                () -> all.sizeInBytes() + 2L * Integer.BYTES * Math.max(0, all.count() - file.rows()) <= room;
         IntStream.Builder positions = IntStream.builder();
-        int[] rowsBefore = {0};
-        scan(file).run(batch -> {
-            for (int i = 0; i < batch.count() && fits.getAsBoolean(); i++) {
-                all.putEncoded(batch, i);
-                all.endKey();
-                positions.add(rowsBefore[0] + batch.rowOf(i));
-            }
-            rowsBefore[0] += batch.rows();
-        });
+        try {
+            scan(file, UnaryOperator.identity(), (batch, first) -> {
+                for (int i = 0; i < batch.count(); i++) {
+                    all.putEncoded(batch, i);
+                    all.endKey();
+                    positions.add(first + batch.rowOf(i));
+                    if (all.sizeInBytes() + 2L * Integer.BYTES * Math.max(0, all.count() - file.rows()) > room) {
+                        throw new TooManyToKeep();
+                    }
+                }
+            });
+        } catch (TooManyToKeep _) {
+            return Optional.empty();
+        }
         KeyBatch keys = all.batch();
         int[] keyRows = terms.ofElements() ? positions.build().toArray() : null;
         return Optional.of(new KeyBatch(
-                        Arrays.copyOf(keys.bytes(), all.sizeInBytes()),
-                        keys.offsets(),
-                        keys.count(),
-                        rowsBefore[0],
-                        keyRows))
-                .filter(_ -> fits.getAsBoolean());
-    }
-
-    private KeyScan scan(ParquetSource file) {
-        return terms.scan(readers.parquet().open(file), carried);
+                Arrays.copyOf(keys.bytes(), all.sizeInBytes()), keys.offsets(), keys.count(), file.rows(), keyRows));
     }
 
     private static long bytesOf(Optional<KeyBatch> kept) {

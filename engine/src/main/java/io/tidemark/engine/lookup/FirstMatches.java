@@ -2,13 +2,14 @@ package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Lookahead;
-import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.parquet.ParquetReader;
+import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.schema.Column;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,28 +56,31 @@ record FirstMatches(IndexSpec index, KeyRanges ranges, boolean descending, List<
     }
 
     /** The one of a row's entries at which the answer gives it. */
-    Optional<byte[]> firstOf(KeyBatch entries) {
-        return first(entries, new KeyRanges(index.entryRanges(ranges.ranges())));
+    Optional<byte[]> firstOf(ParquetReader file, int position) {
+        KeyScan entries = index.entries(file).seeking(ranges::contains);
+        return first(
+                visitor -> entries.run(position, position + 1, batch -> batch.forEach(position, visitor)),
+                new KeyRanges(index.entryRanges(ranges.ranges())));
     }
 
     private KeyRange firstEntryOf(Row row, KeyBatchBuilder keys) {
-        keys.clear();
-        keys.add(row.values());
-        byte[] key = first(keys.batch(), ranges)
+        byte[] key = first(visitor -> keys.visit(row.values(), 0, visitor), ranges)
                 .orElseThrow(() -> ErrorCode.DAMAGED.error("An entry of the index on " + index.terms()
                         + " names a row that has no such value. Run `tidemark index verify`."));
         return index.entryRanges(List.of(KeyRange.exactly(key))).getFirst();
     }
 
-    private Optional<byte[]> first(KeyBatch keys, KeyRanges within) {
-        List<byte[]> matching = new ArrayList<>();
-        keys.forEach(0, (_, bytes, start, end) -> {
+    private Optional<byte[]> first(Consumer<KeyVisitor> keys, KeyRanges within) {
+        AtomicReference<byte @Nullable []> first = new AtomicReference<>();
+        keys.accept((_, bytes, start, end) -> {
             if (within.contains(bytes, start, end)) {
-                matching.add(Arrays.copyOfRange(bytes, start, end));
+                byte[] best = first.get();
+                if (best == null
+                        || (Arrays.compareUnsigned(bytes, start, end, best, 0, best.length) > 0) == descending) {
+                    first.set(Arrays.copyOfRange(bytes, start, end));
+                }
             }
         });
-        return descending
-                ? matching.stream().max(Arrays::compareUnsigned)
-                : matching.stream().min(Arrays::compareUnsigned);
+        return Optional.ofNullable(first.get());
     }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.engine.lookup;
 
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.key.KeyBatch;
+import io.tidemark.format.key.KeyBatchBuilder;
 import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
@@ -80,15 +80,17 @@ public record KeyRanges(List<KeyRange> ranges) {
         return index.terms().ofElements() && !oneKey();
     }
 
-    /** The rows of the batch that have a key in them. */
-    BitSet rowsIn(KeyBatch keys) {
-        BitSet rows = new BitSet();
-        keys.forEach(0, (row, bytes, start, end) -> {
-            if (contains(bytes, start, end)) {
-                rows.set(row);
-            }
-        });
-        return rows;
+    /** Those of the rows that have a key in them. */
+    BitSet rowsIn(List<Object[]> rows, KeyBatchBuilder keys) {
+        BitSet matching = new BitSet();
+        for (int i = 0; i < rows.size(); i++) {
+            keys.visit(rows.get(i), i, (row, bytes, start, end) -> {
+                if (contains(bytes, start, end)) {
+                    matching.set(row);
+                }
+            });
+        }
+        return matching;
     }
 
     public boolean contains(byte[] bytes, int start, int end) {

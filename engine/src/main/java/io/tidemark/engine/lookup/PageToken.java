@@ -9,9 +9,7 @@ import io.tidemark.timeline.state.SnapshotIds;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -95,15 +93,9 @@ record PageToken(
         if (file == null || position >= file.rows()) {
             throw ErrorCode.INVALID.error(CHANGED);
         }
-        List<byte[]> keys = new ArrayList<>();
-        matches.index()
-                .entries(view.readers().parquet().open(file.source()))
-                .run(
-                        position,
-                        position + 1,
-                        entries ->
-                                keys.add(matches.firstOf(entries).orElseThrow(() -> ErrorCode.INVALID.error(CHANGED))));
-        return new Entry(keys.getFirst(), lastAddress);
+        byte[] key = matches.firstOf(view.readers().parquet().open(file.source()), position)
+                .orElseThrow(() -> ErrorCode.INVALID.error(CHANGED));
+        return new Entry(key, lastAddress);
     }
 
     String text() {

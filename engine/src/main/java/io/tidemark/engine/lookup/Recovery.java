@@ -14,6 +14,17 @@ import org.slf4j.LoggerFactory;
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+    /** The damage is in a shard of a large run, and has been recorded. */
+    static final class Rebuilding extends DamagedObjectException {
+        Rebuilding(DamagedObjectException damage, Index index) {
+            super(
+                    damage.location(),
+                    damage.problem() + ". That key range of index '" + index.name()
+                            + "' is being rebuilt. Repeat the request later.",
+                    damage);
+        }
+    }
+
     private final TableSource source;
 
     public Recovery(TableSource source) {
@@ -46,15 +57,12 @@ public final class Recovery {
                     later.checkReadable(instant);
                     return later;
                 }
+                fresh = later;
             }
             throw runsIn(fresh, location).stream()
                     .filter(Harmed::reported)
                     .findFirst()
-                    .map(run -> new DamagedObjectException(
-                            location,
-                            damage.problem() + ". That key range of index '"
-                                    + run.index().name() + "' is being rebuilt. Repeat the request later.",
-                            damage))
+                    .<DamagedObjectException>map(run -> new Rebuilding(damage, run.index()))
                     .orElse(damage);
         }
         return fresh;

@@ -181,6 +181,16 @@ final class ResumingRows extends Lookahead<Row> {
         }
     }
 
+    private void recover(DamagedObjectException damage) {
+        try {
+            state = recovery.forRowsAfter(damage, state, start.instant());
+        } catch (Recovery.Rebuilding shard) {
+            if (!query.avoidsFromNowOn(shard)) {
+                throw shard;
+            }
+        }
+    }
+
     private @Nullable Row readRecovering() {
         for (int attempt = 1; ; attempt++) {
             try {
@@ -197,7 +207,7 @@ final class ResumingRows extends Lookahead<Row> {
                     throw damage;
                 }
                 if (!query.givesUpShortcuts()) {
-                    state = recovery.forRowsAfter(damage, state, start.instant());
+                    recover(damage);
                 }
                 startAgain(room.frugal());
             } catch (TidemarkException e) {

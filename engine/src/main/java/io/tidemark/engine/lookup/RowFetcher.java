@@ -275,7 +275,9 @@ final class RowFetcher {
         List<Column> columns = want.columns();
         boolean needsKeys = Arrays.stream(positions).anyMatch(check::needsKey);
         List<Object[]> values = known != null ? known : read(check.file(), columns, positions, room);
-        @Nullable BitSet matching = hashedTerms == null ? null : ranges.rowsIn(keysOf(values, columns, hashedTerms));
+        @Nullable
+        BitSet matching =
+                hashedTerms == null ? null : ranges.rowsIn(values, hashedTerms.keysOfRows(columns, new KeyBuffer()));
         @Nullable KeyBatch keys = needsKeys ? keysOf(values, columns, IndexTerms.of(keyColumns)) : null;
         List<Row> rows = new ArrayList<>();
         for (int i = 0; i < positions.length; i++) {

@@ -9,4 +9,9 @@ public interface Task<R> {
     R run(NodeContext node);
 
     Class<R> resultType();
+
+    /** The same for the tasks of one table that a job would make again after this one has failed. */
+    default String subject() {
+        return getClass().getSimpleName();
+    }
 }

@@ -31,6 +31,7 @@ import io.tidemark.format.run.RunMerger;
 import io.tidemark.format.run.RunUse;
 import io.tidemark.format.run.RunWriter;
 import io.tidemark.format.run.Shard;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -56,6 +57,7 @@ import io.tidemark.timeline.change.RangeMerged;
 import io.tidemark.timeline.change.RunDiscarded;
 import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.change.SegmentCut;
+import io.tidemark.timeline.change.ShardsDamaged;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.change.VectorsGrown;
@@ -99,6 +101,8 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     final TableReader reader = new TableReader(context, this);
 
     boolean hasWorkers;
+    /** As for large runs, which are not discarded. */
+    boolean rebuildsShards;
     /** Null for a table that does not settle on request. */
     @Nullable
     Runnable onRequestToSettle;
@@ -148,7 +152,10 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     public void reportDamagedRun(long indexId, String location) {
         state.index(indexId).coverage().runs().values().stream()
                 .filter(stored -> IndexTasks.holds(stored.run(), location))
-                .forEach(stored -> apply(new RunDiscarded(indexId, stored.id())));
+                .forEach(stored -> apply(
+                        rebuildsShards
+                                ? new ShardsDamaged(indexId, stored.id(), List.of(location))
+                                : new RunDiscarded(indexId, stored.id())));
     }
 
     /** Sends each survey and its result through their encoding, as a board would. */
@@ -223,6 +230,11 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
                 .mapToObj(i -> new Part(writeFile(files.get(i)), null, entries(writeFile(rowsToIndex.apply(i)))))
                 .toList();
         apply(new Committed(claim(), parts, true));
+    }
+
+    /** A file whose columns have other types, as debt. The model knows nothing of it. */
+    void upsertStoredAs(List<Column> columns, List<Object[]> rows) {
+        apply(new Committed(claim(), List.of(new Part(writeFile(columns, rows), writeKeys(rows), Map.of())), false));
     }
 
     /** Stands in for a hash collision. The model knows nothing of it. */
@@ -391,8 +403,12 @@ final class HandDrivenTable implements TableSource, AutoCloseable {
     }
 
     private ParquetSource writeFile(List<Object[]> rows) {
+        return writeFile(schema.columns(), rows);
+    }
+
+    private ParquetSource writeFile(List<Column> columns, List<Object[]> rows) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        ParquetWriter writer = new ParquetWriter(schema.columns(), bytes);
+        ParquetWriter writer = new ParquetWriter(columns, bytes);
         rows.forEach(writer::write);
         ParquetSource source = writer.finish(newLocation());
         store.put(source.location(), bytes.toByteArray());

@@ -1,5 +1,6 @@
 package io.tidemark.format.key;
 
+import io.tidemark.core.Allowance;
 import java.util.Arrays;
 
 /**
@@ -10,15 +11,23 @@ import java.util.Arrays;
  * The carried values are encoded as a key, in a buffer that {@linkplain KeyBuffer#keepingSignedZeros keeps -0}.
  */
 public final class CoveringKeys {
-    private final KeyBuffer entries = new KeyBuffer();
+    private final KeyBuffer entries;
 
-    /** The result lasts until the next call. */
-    public KeyBatch join(KeyBatch keys, KeyBatch carried) {
+    public CoveringKeys(Allowance memory) {
+        this.entries = new KeyBuffer(memory);
+    }
+
+    /**
+     * The result lasts until the next call.
+     *
+     * @param firstRow where among the carried values those of the keys' first row are
+     */
+    public KeyBatch join(KeyBatch keys, KeyBatch carried, int firstRow) {
         entries.clear();
         int[] offsets = keys.offsets();
         for (int i = 0; i < keys.count(); i++) {
             entries.putBytes(keys.bytes(), offsets[i], offsets[i + 1] - offsets[i], false);
-            entries.putEncoded(carried, keys.rowOf(i));
+            entries.putEncoded(carried, firstRow + keys.rowOf(i));
             entries.endKey();
         }
         return entries.batch().inRowsOf(keys);

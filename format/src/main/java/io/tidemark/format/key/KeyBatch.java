@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encoded keys of consecutive rows: key {@code i} is {@code bytes[offsets[i], offsets[i + 1])}. Reused by its maker.
  *
+ * @param rows how many rows end in it. The keys of one more may follow theirs, and go on in the next batch.
  * @param keyRows the row of each key, in order, or null if each row has one
  */
 public record KeyBatch(byte[] bytes, int[] offsets, int count, int rows, int @Nullable [] keyRows) {

@@ -1,5 +1,6 @@
 package io.tidemark.format.key;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.FieldPaths;
 import io.tidemark.format.schema.Type;
@@ -22,6 +23,9 @@ public final class KeyBatchBuilder {
         }
     }
 
+    /** In place of an element's number, for a null that stands in for a list with none. */
+    private static final int NO_ELEMENT = -1;
+
     private final Part[] parts;
     private final @Nullable Object[] values;
     private final KeyBuffer keys;
@@ -41,7 +45,9 @@ public final class KeyBatchBuilder {
         this.keys = keys;
         this.parts = new Part[KeyEncoder.flat(keyColumns).size()];
         this.values = new Object[parts.length];
-        this.elements = keyColumns.stream().anyMatch(Column::inList) ? new ElementKeys(keyColumns, keys) : null;
+        this.elements = keyColumns.stream().anyMatch(Column::inList)
+                ? new ElementKeys(keyColumns, keys, Allowance.CLAIMED)
+                : null;
         List<Integer> rowIds = rowColumns.stream().map(Column::id).toList();
         for (int i = 0; i < parts.length; i++) {
             Column column = keyColumns.get(i);
@@ -57,17 +63,35 @@ public final class KeyBatchBuilder {
     }
 
     public void add(@Nullable Object[] row) {
+        ElementKeys distinct = elements;
+        if (distinct != null) {
+            putKeys(row, () -> distinct.endKey(KeyFilter.ANY));
+            distinct.endRow();
+        } else {
+            putKeys(row, keys::endKey);
+        }
+    }
+
+    /** Gives a row's keys one by one, equal ones too, and keeps none. So its list may have any length. */
+    public void visit(@Nullable Object[] row, int position, KeyVisitor visitor) {
+        clear();
+        putKeys(row, () -> {
+            visitor.visit(position, keys.batch().bytes(), 0, keys.sizeInBytes());
+            keys.clear();
+        });
+    }
+
+    private void putKeys(@Nullable Object[] row, Runnable afterEach) {
         keys.discardUnfinished();
         int count = 0;
         for (int i = 0; i < parts.length; i++) {
             values[i] = parts[i].valueIn(row);
             count = parts[i].inList() && values[i] instanceof List<?> list ? list.size() : count;
         }
-        if (elements == null) {
-            put(ElementKeys.NO_ELEMENT);
-            keys.endKey();
-        } else {
-            elements.addRow(count, this::put);
+        boolean standIn = count == 0 && (elements == null || elements.keyForEveryRow());
+        for (int element = standIn ? NO_ELEMENT : 0; element < count; element++) {
+            put(element);
+            afterEach.run();
         }
     }
 
@@ -77,7 +101,7 @@ public final class KeyBatchBuilder {
             TextMapper functions = parts[i].functions();
             Object value = values[i];
             if (parts[i].inList() && value instanceof List<?> list) {
-                value = element == ElementKeys.NO_ELEMENT ? null : list.get(element);
+                value = element == NO_ELEMENT ? null : list.get(element);
             }
             if (functions != null && value != null) {
                 value = functions.apply(value);

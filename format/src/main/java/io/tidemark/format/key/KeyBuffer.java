@@ -1,5 +1,6 @@
 package io.tidemark.format.key;
 
+import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.schema.Micros;
 import io.tidemark.format.schema.RawText;
@@ -49,10 +50,24 @@ public final class KeyBuffer {
     private int size;
     private int count;
     private boolean signedZeros;
+    private final Allowance memory;
+
+    public KeyBuffer() {
+        this(Allowance.CLAIMED);
+    }
+
+    /** @param memory is asked before the buffer grows */
+    public KeyBuffer(Allowance memory) {
+        this.memory = memory;
+    }
 
     /** For values that are to be read back, and not compared. */
     public static KeyBuffer keepingSignedZeros() {
-        KeyBuffer buffer = new KeyBuffer();
+        return keepingSignedZeros(Allowance.CLAIMED);
+    }
+
+    public static KeyBuffer keepingSignedZeros(Allowance memory) {
+        KeyBuffer buffer = new KeyBuffer(memory);
         buffer.signedZeros = true;
         return buffer;
     }
@@ -351,6 +366,7 @@ public final class KeyBuffer {
         if (needed > MAX_ARRAY_LENGTH) {
             throw ErrorCode.TOO_LARGE.error("Cannot hold more than 2 GB of keys in one batch");
         }
-        bytes = Arrays.copyOf(bytes, (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed, 2L * bytes.length)));
+        int length = (int) Math.min(MAX_ARRAY_LENGTH, Math.max(needed, 2L * bytes.length));
+        bytes = memory.spend(length - bytes.length, () -> Arrays.copyOf(bytes, length));
     }
 }

@@ -20,20 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class PartSeries {
     private static final String SEPARATOR = "+";
     private static final int MAX_PARTS = 256;
-    /** What sorting one entry takes, apart from its key. */
-    private static final int BYTES_PER_ENTRY = 48;
+    /** Lists can multiply a small upload into any number of parts, so the later ones leave such indexes to the workers. */
+    private static final int PARTS_WITH_ENTRIES_OF_LISTS = 32;
+
     /** A value is copied as UTF-8, into a page, into a dictionary and into the file's bounds. */
     private static final int COPIES_OF_A_ROW = 6;
 
-    private final TableSpec table;
+    private TableSpec table;
     private final PartKind kind;
     private final Iterator<Object[]> rows;
     private final long partBytes;
     private final HighWater partMemory;
     private final HighWater rowMemory;
 
-    /** The positions of each key's columns: the record key's and each index's. */
-    private final List<int[]> keys = new ArrayList<>();
+    /** The record key's and each index's. */
+    private List<EntrySize> keys;
 
     private int rowCount;
 
@@ -45,25 +46,33 @@ public final class PartSeries {
         this.partBytes = partBytes;
         this.partMemory = new HighWater(memory);
         this.rowMemory = new HighWater(memory);
-        List<Integer> ids =
-                kind.columns(table.schema()).stream().map(Column::id).toList();
-        Stream.concat(
-                        Stream.of(table.schema().keyColumns()),
-                        table.indexes().stream()
-                                .filter(index -> kind == PartKind.ROWS)
-                                .map(index -> Stream.concat(index.terms().fields().stream(), index.carried().stream())
-                                        .toList()))
-                .filter(columns -> !columns.isEmpty())
-                .forEach(columns -> keys.add(columns.stream()
-                        .mapToInt(column -> ids.indexOf(column.rootId()))
-                        .toArray()));
+        this.keys = keysOf(table, kind);
+    }
+
+    private static List<EntrySize> keysOf(TableSpec table, PartKind kind) {
+        List<Column> input = kind.columns(table.schema());
+        List<EntrySize> keys = new ArrayList<>();
+        if (table.schema().keyed()) {
+            keys.add(new EntrySize(input, table.schema().keyColumns()));
+        }
+        if (kind == PartKind.ROWS) {
+            table.indexes().forEach(index -> keys.add(new EntrySize(input, index)));
+        }
+        return keys;
     }
 
     /** The tokens of the single parts, in order. */
     public static List<String> split(List<String> tokens) {
-        return tokens.stream()
-                .flatMap(token -> Stream.of(token.split(Pattern.quote(SEPARATOR), -1)))
-                .toList();
+        List<String> single = new ArrayList<>();
+        for (String token : tokens) {
+            String[] pieces = token.split(Pattern.quote(SEPARATOR), MAX_PARTS);
+            // A short piece takes many times its length in memory, so a bad one ends the splitting.
+            if (pieces.length > 1) {
+                Stream.of(pieces).forEach(PartToken::parse);
+            }
+            single.addAll(List.of(pieces));
+        }
+        return single;
     }
 
     public String write(PartWriter writer, Omissions omissions) {
@@ -72,6 +81,10 @@ public final class PartSeries {
             if (tokens.size() == MAX_PARTS) {
                 throw ErrorCode.TOO_LARGE.error("Cannot write an upload whose rows and index entries take over "
                         + ((MAX_PARTS * partBytes) >> 20) + " MiB. Split its rows over several parts.");
+            }
+            if (tokens.size() == PARTS_WITH_ENTRIES_OF_LISTS) {
+                table = table.withoutIndexesOnLists();
+                keys = keysOf(table, kind);
             }
             tokens.add(writer.write(table, kind, nextPart(), omissions, rowCount));
         } while (rows.hasNext());
@@ -88,23 +101,22 @@ public final class PartSeries {
                     return null;
                 }
                 Object[] row = rows.next();
-                long size = memoryFor(row);
-                bytes += size;
+                long size = RowSize.of(row);
+                long entries = entryBytesOf(row);
+                bytes += size + entries;
                 rowCount++;
-                rowMemory.reach(COPIES_OF_A_ROW * size);
+                rowMemory.reach(COPIES_OF_A_ROW * size + entries);
                 partMemory.reach(bytes);
                 return row;
             }
         };
     }
 
-    private long memoryFor(Object[] row) {
-        long bytes = RowSize.of(row);
-        for (int[] key : keys) {
-            bytes += BYTES_PER_ENTRY;
-            for (int position : key) {
-                bytes += RowSize.ofValue(row[position]);
-            }
+    private long entryBytesOf(Object[] row) {
+        long bytes = 0;
+        for (EntrySize key : keys) {
+            long ofKey = key.of(row);
+            bytes += key.isLeftToWorkers(ofKey) ? 0 : ofKey;
         }
         return bytes;
     }

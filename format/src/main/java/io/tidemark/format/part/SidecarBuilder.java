@@ -1,6 +1,8 @@
 package io.tidemark.format.part;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
@@ -27,6 +29,8 @@ final class SidecarBuilder {
     private static final int ROWS_WORTH_A_THREAD = 32_768;
 
     private static final long MAX_KEY_BYTES = 256L << 20;
+    /** For the entries of all covering indexes and those on lists. A client has no account, and writes a few parts at once. */
+    private static final long MOST_MULTIPLIED_BYTES = Math.min(768L << 20, Heap.OF_PROCESS.sizeOf(HeapAccount.BULK));
 
     private record Section(long id, Supplier<byte[]> finish) {}
 
@@ -38,7 +42,7 @@ final class SidecarBuilder {
     private final KeySetBuilder keySet = new KeySetBuilder();
     private final List<Long> recordKeyIndexes = new ArrayList<>();
     private final Map<Long, PartEntries> otherIndexes = new LinkedHashMap<>();
-    private final Map<Long, CoveringEntries> coveringIndexes = new LinkedHashMap<>();
+    private final Map<Long, MultipliedEntries> multiplied = new LinkedHashMap<>();
     private int rows;
 
     SidecarBuilder(TableSpec table, PartKind kind, List<Column> input) {
@@ -53,8 +57,8 @@ final class SidecarBuilder {
         for (IndexSpec index : kind == PartKind.ROWS ? table.indexes() : List.<IndexSpec>of()) {
             if (table.hashesRecordKey(index)) {
                 recordKeyIndexes.add(index.id());
-            } else if (index.covering()) {
-                coveringIndexes.put(Sidecar.sectionOf(index), new CoveringEntries(index, input, MAX_KEY_BYTES));
+            } else if (index.covering() || index.terms().ofElements()) {
+                multiplied.put(Sidecar.sectionOf(index), new MultipliedEntries(index, input));
             } else {
                 PartEntries entries = new PartEntries(index.layout());
                 otherIndexes.put(Sidecar.sectionOf(index), entries);
@@ -66,12 +70,17 @@ final class SidecarBuilder {
     void add(List<Object[]> batch) {
         rows += batch.size();
         keysByTerms.values().forEach(keys -> keys.add(batch));
-        coveringIndexes.values().forEach(entries -> entries.add(batch));
+        for (MultipliedEntries entries : multiplied.values()) {
+            long heldBytes = multiplied.values().stream()
+                    .mapToLong(MultipliedEntries::heldBytes)
+                    .sum();
+            entries.add(batch, MOST_MULTIPLIED_BYTES - heldBytes);
+        }
     }
 
     /** Encodes the sections, of which a part with no rows has none. The result does not name a data file yet. */
     Sidecar finish(Scheduler scheduler) {
-        coveringIndexes.forEach((id, covering) -> covering.collected().ifPresent(entries -> {
+        multiplied.forEach((id, ofIndex) -> ofIndex.collected().ifPresent(entries -> {
             otherIndexes.put(id, entries);
             sections.add(new Section(id, entries::finish));
         }));

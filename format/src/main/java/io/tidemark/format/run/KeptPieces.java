@@ -1,6 +1,8 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.Buffers;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.ForwardingStore;
@@ -52,10 +54,15 @@ public final class KeptPieces extends ForwardingStore {
     }
 
     KeptPieces(ObjectStore store, PieceSpace space) {
+        this(store, space, null);
+    }
+
+    /** @param heap counts the pieces that are kept in memory */
+    KeptPieces(ObjectStore store, PieceSpace space, @Nullable Heap heap) {
         super(store);
         this.space = space;
-        this.memory = new PieceCache(space.memoryBytes());
-        this.disk = new PieceCache(space.diskBytes());
+        this.memory = new PieceCache(space.memoryBytes(), heap == null ? null : heap.claim(HeapAccount.BUILD_BUFFERS));
+        this.disk = new PieceCache(space.diskBytes(), null);
     }
 
     ObjectStore inner() {

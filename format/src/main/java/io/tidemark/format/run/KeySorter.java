@@ -47,6 +47,9 @@ final class KeySorter implements EntrySorter {
     public void reserve(int count, KeyBatch like) {
         long bytes = (long) (like.offsets()[like.count()] - like.offsets()[0]) * count / like.count();
         if (keyOffsets.length <= count || keyBytes.length < bytes + PaddedBytes.PADDING) {
+            if (keyBytes.length < bytes + PaddedBytes.PADDING) {
+                keyBytes = new byte[PaddedBytes.PADDING];
+            }
             makeRoom(count + count / 16, Math.toIntExact(bytes + bytes / 16));
         }
     }

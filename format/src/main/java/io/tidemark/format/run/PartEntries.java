@@ -10,8 +10,8 @@ public final class PartEntries {
     private static final int MOST_KEY_BYTES = 448 << 10;
 
     private final Layout layout;
-    private final byte[] lengths = new byte[UnsortedShard.MOST_ROWS];
-    private final byte[] keyBytes = Buffers.take(MOST_KEY_BYTES);
+    private byte[] lengths = {};
+    private byte[] keyBytes = {};
     private int count;
     private int keyByteCount;
     private @Nullable RunBuilder run;
@@ -44,9 +44,13 @@ public final class PartEntries {
     private boolean keep(KeyBatch keys) {
         int[] offsets = keys.offsets();
         int bytes = offsets[keys.count()] - offsets[0];
-        if (keys.keyRows() != null || keys.count() > lengths.length - count || bytes > MOST_KEY_BYTES - keyByteCount) {
+        if (keys.keyRows() != null
+                || keys.count() > UnsortedShard.MOST_ROWS - count
+                || bytes > MOST_KEY_BYTES - keyByteCount) {
             return false;
         }
+        lengths = withRoom(lengths, count, keys.count());
+        keyBytes = withRoom(keyBytes, keyByteCount, bytes);
         for (int i = 0; i < keys.count(); i++) {
             int length = offsets[i + 1] - offsets[i];
             if (length > UnsortedShard.LONGEST_KEY) {
@@ -58,6 +62,10 @@ public final class PartEntries {
         count += keys.count();
         keyByteCount += bytes;
         return true;
+    }
+
+    private static byte[] withRoom(byte[] buffer, int used, int more) {
+        return more <= buffer.length - used ? buffer : Buffers.grow(buffer, used, used + Math.max(used, more));
     }
 
     private byte[] sealKept() {

@@ -1,6 +1,8 @@
 package io.tidemark.format.run;
 
+import io.tidemark.core.Heap;
 import io.tidemark.store.Slice;
+import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Parts of pieces within a budget. The oldest go first. Safe to share. */
 final class PieceCache {
@@ -20,13 +23,19 @@ final class PieceCache {
         }
     }
 
+    private static final Cleaner CLEANER = Cleaner.create();
+
     private final long budgetBytes;
+    private final Heap.@Nullable Claim claim;
     private final Deque<Part> oldestFirst = new ArrayDeque<>();
     private final Map<String, NavigableMap<Long, Part>> byLocation = new HashMap<>();
     private long heldBytes;
     private boolean used;
+    private boolean watched;
 
-    PieceCache(long budgetBytes) {
+    /** @param claim null if the parts are not in the heap */
+    PieceCache(long budgetBytes, Heap.@Nullable Claim claim) {
+        this.claim = claim;
         this.budgetBytes = budgetBytes;
     }
 
@@ -35,8 +44,20 @@ final class PieceCache {
         byLocation.computeIfAbsent(part.location(), unused -> new TreeMap<>()).put(part.offset(), part);
         heldBytes += part.size();
         used = true;
-        while (heldBytes > budgetBytes) {
+        while (heldBytes > budgetBytes || (claim != null && !claim.raiseTo(heldBytes, 0))) {
             forget(oldestFirst.remove());
+        }
+        fitClaim();
+    }
+
+    /** Nothing closes a cache, so the collector gives back the claim of one that is dropped. */
+    private void fitClaim() {
+        if (claim != null) {
+            claim.set(heldBytes);
+            if (!watched) {
+                watched = true;
+                CLEANER.register(this, claim::close);
+            }
         }
     }
 
@@ -46,6 +67,7 @@ final class PieceCache {
             forget(oldestFirst.remove());
         }
         used = false;
+        fitClaim();
     }
 
     /** The parts that hold all of the slice, in order, or none. They may be freed at any time. */

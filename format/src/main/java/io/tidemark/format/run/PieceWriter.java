@@ -5,6 +5,8 @@ import io.tidemark.format.key.KeyBatch;
 
 /** Takes the keys of consecutive rows and writes a sorted shard whenever its buffer is full, so shards may overlap. */
 final class PieceWriter {
+    private static final long LEAST_GROWTH_BYTES = 1 << 20;
+
     private final ShardWriter shards;
     private final EntrySorter sorter;
     private final BlockEncoder encoder;
@@ -15,6 +17,7 @@ final class PieceWriter {
     private boolean reservedForAll;
     private int rows;
     private long bufferedBytes;
+    private long bufferedKeyBytes;
     private int spills;
 
     PieceWriter(ShardWriter shards, EntrySorter sorter, Heap.Claim share, long mostBytes, int totalRows) {
@@ -33,7 +36,11 @@ final class PieceWriter {
                 long batchBytes = sorter.memoryFor(keys, 0, keys.count());
                 long likelyKeys = Math.min(
                         Integer.MAX_VALUE,
-                        Math.max(1, roundedUp(totalRows - rows - keys.rowOf(from)) * keys.count() / keys.rows()));
+                        Math.max(
+                                1,
+                                roundedUp(totalRows - rows - keys.rowOf(from))
+                                        * keys.count()
+                                        / Math.max(1, keys.rows())));
                 long likelyBytes = (batchBytes / keys.count() + 1) * likelyKeys;
                 askFor(likelyBytes);
                 reservedForAll = sortBytes >= likelyBytes;
@@ -46,8 +53,8 @@ final class PieceWriter {
                 long had = sortBytes;
                 // Later keys may be longer than the first. But a sorter must not get more rows than it has reserved
                 // for.
-                if (reservedForAll) {
-                    askFor(2 * had);
+                if (reservedForAll && had < mostBytes) {
+                    grow();
                 }
                 if (sortBytes == had) {
                     spill();
@@ -57,12 +64,21 @@ final class PieceWriter {
             next = Math.max(next, from + 1);
             sorter.add(keys, from, next, rows);
             bufferedBytes += sorter.memoryFor(keys, from, next);
+            bufferedKeyBytes += sorter instanceof KeySorter ? keys.offsets()[next] - keys.offsets()[from] : 0;
         }
         rows += keys.rows();
     }
 
     private void askFor(long bytes) {
-        sortBytes = Math.min(mostBytes, share.raiseTowards(Math.min(mostBytes, Math.max(1, bytes))));
+        long wanted = Math.min(mostBytes, Math.max(1, bytes));
+        sortBytes = Math.min(wanted, share.raiseTowards(wanted));
+    }
+
+    /** A sorter that outgrows what it has reserved holds its keys twice while it copies them. */
+    private void grow() {
+        long wanted = Math.min(mostBytes, sortBytes + Math.max(sortBytes / 4, LEAST_GROWTH_BYTES));
+        sortBytes =
+                Math.max(sortBytes, Math.min(wanted, share.raiseTowards(wanted + bufferedKeyBytes) - bufferedKeyBytes));
     }
 
     /** To one of four sizes for each doubling, so that the next piece seldom makes the sorter discard its arrays. */
@@ -91,6 +107,7 @@ final class PieceWriter {
         encoder.finish();
         shards.endShard();
         bufferedBytes = 0;
+        bufferedKeyBytes = 0;
         spills++;
     }
 }

@@ -1,7 +1,11 @@
 package io.tidemark.format.run;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HighWater;
 import io.tidemark.core.Scheduler;
+import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.parquet.FooterPacks;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetReader;
@@ -14,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -31,7 +37,7 @@ public final class RunWriter {
 
     /** @param space for the last pieces that it wrote, which merges then need not read from the store */
     public RunWriter(ObjectStore store, Scheduler scheduler, ParquetFiles parquet, PieceSpace space) {
-        this.store = new KeptPieces(store, space);
+        this.store = new KeptPieces(store, space, scheduler.heap());
         this.sort = new ExternalSort(this.store, scheduler, RunLimits.DEFAULT, scheduler.heap());
         this.scheduler = scheduler;
         this.parquet = parquet;
@@ -135,9 +141,18 @@ public final class RunWriter {
         ReadAhead scans = new ReadAhead(scheduler, store.distance(), files, scanOf);
         List<ExternalSort.FileKeys> keys = files.stream()
                 .map(file -> new ExternalSort.FileKeys(
-                        file.location(), file.rows(), sink -> scans.next().run(sink)))
+                        file.location(), file.rows(), sink -> runCounted(scans.next(), 0, Integer.MAX_VALUE, sink)))
                 .toList();
         return sort.storing(EntryShape.of(index, byField)).sort(index.layout(), keys, use, newLocation);
+    }
+
+    /** A file's pages cannot be made smaller, so caches, sorts and merges make do with less. */
+    private void runCounted(KeyScan scan, int from, int to, Consumer<KeyBatch> sink) {
+        try (Heap.Claim pages = scheduler.heap().claim(HeapAccount.BUILD_BUFFERS)) {
+            HighWater claimed = new HighWater(bytes -> pages.set(pages.bytes() + bytes));
+            AtomicLong taken = new AtomicLong();
+            scan.countedIn(bytes -> claimed.reach(taken.addAndGet(bytes))).run(from, to, sink);
+        }
     }
 
     /** Its store, with the last pieces that it wrote. */
@@ -149,9 +164,7 @@ public final class RunWriter {
     public List<Shard> indexRows(
             IndexSpec index, boolean byField, ParquetSource file, int from, int to, Supplier<String> newLocation) {
         ExternalSort.FileKeys keys = new ExternalSort.FileKeys(
-                file.location(),
-                to - from,
-                sink -> index.entries(parquet.open(file)).run(from, to, sink));
+                file.location(), to - from, sink -> runCounted(index.entries(parquet.open(file)), from, to, sink));
         return sort.storing(EntryShape.of(index, byField)).extend(index.layout(), from, keys, newLocation);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ReadCache;
+import io.tidemark.format.key.KeyReader;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.api.Binary;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,24 @@ class UnreadableValuesTest {
         write("optional int32 v (DECIMAL(3,1));", 1, (row, i) -> row.add("v", 12_345));
         assertThatThrownBy(() -> fixture.files.inspect(NAME, fixture.schemaOf(NAME)))
                 .hasMessageContaining("digits");
+    }
+
+    @Test
+    void aSearchCanTellWhereATimeWithNanosecondsWouldLie() throws IOException {
+        write("required int96 v;", 3, (row, i) -> row.add("v", new NanoTime(2_440_588, 1000L * i + i % 2)));
+        Schema schema = Fixture.schema("v timestamptz");
+        ParquetSource taken = fixture.files.inspect(NAME, Fixture.schema("v long"));
+        ParquetReader file =
+                fixture.files.open(taken.withBinding(taken.binding().withUnchecked(true)));
+        assertThatThrownBy(() -> Fixture.keys(file, schema.columns())).hasMessageContaining(NAME);
+
+        List<Object> times = new ArrayList<>();
+        file.keys(schema.columns())
+                .rounding()
+                .forEach((row, bytes, start, end) ->
+                        times.add(new KeyReader(bytes, start).next(Type.Primitive.LONG, true)));
+
+        assertThat(times).containsExactly(0L, 1L, 2L);
     }
 
     private static Schema optional(Type type) {

@@ -26,7 +26,7 @@ record InputRoutes(Server server) {
     List<Route> routes() {
         return List.of(
                 Route.json("POST", Paths.TABLE + "/input", Lane.CONTROL, this::change),
-                Route.json("POST", Paths.TABLE + "/input/check", Lane.UPLOAD, this::check)
+                Route.json("POST", Paths.TABLE + "/input/check", Lane.COMMIT, this::check)
                         .needing(Access.WRITE));
     }
 

@@ -132,6 +132,13 @@ final class Admission {
             reserve(bodies, lane.memoryFor(bytes), PATIENCE);
         }
 
+        /** Nothing is claimed for the bytes of an upload, so they may only stream. */
+        void requireWholeBodies() {
+            if (lane == Lane.UPLOAD) {
+                throw new IllegalStateException("A route of the lane " + lane + " must stream its body");
+            }
+        }
+
         /** Makes room for what the whole body turns into. */
         void allowParsing(byte[] body) {
             long bytes = lane.takesJson() ? JsonSize.inHeap(body) : 0;

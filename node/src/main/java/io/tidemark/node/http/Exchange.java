@@ -144,6 +144,7 @@ public final class Exchange {
 
     /** Also claims the heap that parsing them takes. */
     public byte[] bodyBytes() {
+        ticket.requireWholeBodies();
         try {
             byte[] bytes = body.readAll(request.getLength());
             ticket.allowParsing(bytes);
@@ -160,7 +161,7 @@ public final class Exchange {
 
     /** False once the client is known to have closed its connection. What is left of the body is lost. */
     public boolean clientWaiting() {
-        bodyBytes();
+        body.discardRest();
         return ClientConnection.isOpen(request);
     }
 

@@ -49,6 +49,13 @@ final class RequestBody extends InputStream {
                 : readNBytes((int) statedLength + 1);
     }
 
+    void discardRest() {
+        if (read() >= 0) {
+            byte[] buffer = new byte[8192];
+            while (read(buffer, 0, buffer.length) >= 0) {}
+        }
+    }
+
     /** Why reading stopped. Parsers may report it as bad input of their own kind. */
     Optional<TidemarkException> failure() {
         return Optional.ofNullable(failure);

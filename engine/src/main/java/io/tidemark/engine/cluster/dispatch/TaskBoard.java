@@ -51,6 +51,10 @@ public final class TaskBoard implements StoreQueues.Workers {
     private final Map<String, WorkerState> seats = new LinkedHashMap<>();
     private final WritesInFlight writes;
     private final OpenSeats open = new OpenSeats();
+    private final Casualties casualties = new Casualties();
+    /** They fail at the next review, outside the lock. */
+    private final List<Ticket> banned = new ArrayList<>();
+
     private long nextLeaseId;
     private int mostSlots;
     private @Nullable List<String> byName;
@@ -156,6 +160,7 @@ public final class TaskBoard implements StoreQueues.Workers {
     }
 
     private WorkerState newSeat(Message.Poll first) {
+        casualties.lives(first.worker());
         byName = null;
         return new WorkerState(first.worker(), open.placeFor(first.url()), scheduler.nanoTime());
     }
@@ -203,6 +208,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                 ticket.group.doneBy.add(seat.worker);
                 ticket.attempts.blame(seat, now);
                 ticket.succeeded = true;
+                casualties.succeeded(ticket);
             } else if (!ticket.result.isDone() && !ticket.bound) {
                 ticket.attempts.failed(seat, failure, now);
                 Optional<Failure> verdict = ticket.attempts.verdict(seats.values(), ticket.group, now);
@@ -233,13 +239,25 @@ public final class TaskBoard implements StoreQueues.Workers {
         List<Ticket> stranded = new ArrayList<>();
         review(stranded);
         stranded.forEach(ticket -> ticket.result.complete(WORKER_GONE));
+        takeBanned().forEach(ticket -> ticket.result.complete(Result.of(Casualties.failureOf(ticket))));
+    }
+
+    private synchronized List<Ticket> takeBanned() {
+        List<Ticket> taken = List.copyOf(banned);
+        banned.clear();
+        return taken;
     }
 
     private synchronized void review(List<Ticket> stranded) {
         long now = scheduler.nanoTime();
         for (WorkerState seat : seats.values()) {
             if (now - seat.heardNanos > SILENCE_NANOS) {
-                List.copyOf(seat.leases.keySet()).forEach(id -> giveUp(seat, id));
+                for (long id : List.copyOf(seat.leases.keySet())) {
+                    Ticket ticket = giveUp(seat, id);
+                    if (casualties.diedUnder(ticket, seat.worker, now)) {
+                        banned.add(ticket);
+                    }
+                }
                 open.remove(seat);
             }
             if (now - seat.heardNanos > SILENCE_NANOS || seat.standing.isAside(now)) {
@@ -377,6 +395,10 @@ public final class TaskBoard implements StoreQueues.Workers {
         Map<Long, Ticket> given = new LinkedHashMap<>();
         for (Ticket ticket = next(seat, spread); ticket != null; ticket = next(seat, spread)) {
             ticket.task();
+            if (casualties.isBanned(ticket, now)) {
+                banned.add(ticket);
+                continue;
+            }
             ticket.startedNanos = now;
             shares.queue(ticket.group.lane).count(ticket, 1);
             seat.leases.put(nextLeaseId, new WorkerState.Lease(ticket, now));
@@ -394,6 +416,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                         seat,
                         spread,
                         ticket -> !seat.runs(ticket)
+                                && Casualties.mayRun(ticket, seat, scheduler.nanoTime())
                                 && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }
 }

@@ -2,6 +2,8 @@ package io.tidemark.engine.cluster.dispatch;
 
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Task;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,8 @@ final class Ticket {
     long startedNanos;
 
     final Attempts attempts = new Attempts();
+    final Set<String> deadWorkers = new HashSet<>();
+    long restUntilNanos;
     boolean queued;
     boolean succeeded;
 

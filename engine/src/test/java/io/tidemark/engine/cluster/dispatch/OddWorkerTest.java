@@ -60,6 +60,42 @@ class OddWorkerTest {
     }
 
     @Test
+    void aTaskThatEndsEachOfItsWorkersFailsAndItsLikeAreHeldBack() {
+        CompletableFuture<Result> task = submit();
+        assertThat(deathsWithin(Duration.ofMinutes(3))).isEqualTo(Casualties.MOST_DEATHS);
+        assertThat(task.getNow(null).failure().message()).contains("One worker after another");
+
+        CompletableFuture<Result> again = submit();
+        assertThat(deathsWithin(Duration.ofMinutes(10))).isZero();
+        assertThat(again.getNow(null).failure().code()).isEqualTo(ErrorCode.TOO_LARGE);
+
+        CompletableFuture<Result> trial = submit();
+        assertThat(deathsWithin(Duration.ofMinutes(3))).isOne();
+        assertThat(trial).isDone();
+    }
+
+    @Test
+    void aWorkerThatWasOnlySilentCountsAgainstNoTask() {
+        CompletableFuture<Result> task = submit();
+        for (int i = 0; i < 3 * Casualties.MOST_DEATHS; i++) {
+            assertThat(poll("paused")).hasSize(1);
+            pass(Duration.ofSeconds(5));
+        }
+        assertThat(work("paused", null)).isOne();
+        assertThat(task.join().failure()).isNull();
+    }
+
+    /** A new worker starts every few seconds, and dies of any task. */
+    private int deathsWithin(Duration time) {
+        int deaths = 0;
+        for (int i = 0; i < time.toSeconds() / 5; i++) {
+            deaths += poll("worker-" + sequence).size();
+            pass(Duration.ofSeconds(5));
+        }
+        return deaths;
+    }
+
+    @Test
     void aWorkerIsSetAsideForLongerEachTime() {
         join("odd", "good");
 

@@ -1,6 +1,6 @@
 package io.tidemark.format.parquet.read;
 
-import io.tidemark.format.key.ElementKeys;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.TextFunction;
@@ -10,7 +10,6 @@ import io.tidemark.format.parquet.page.PageStream;
 import io.tidemark.format.parquet.page.PlainValues;
 import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Column;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -27,13 +26,20 @@ final class KeyColumn {
     private final boolean inList;
     private final boolean last;
     private boolean marksUnreadable;
+    private boolean rounds;
     private final KeyBuffer keys;
     /** The encoded dictionary, or the one key of a constant. */
     private final KeyBuffer known;
 
-    private final KeyBuffer unmapped = new KeyBuffer();
-    /** In a list, the first key of each row that was encoded last, and then their count. */
+    private final KeyBuffer unmapped;
+    /** In a list, the first key of each row that has begun among the present keys. */
     private int[] rowStarts = {};
+
+    private int rowsWanted;
+    private int rowsBegun;
+    private boolean rowsEnded;
+    private int nextElement;
+    private KeyBatch present;
 
     private int longestKnown;
     private @Nullable PlainValues knownDictionary;
@@ -49,6 +55,8 @@ final class KeyColumn {
             boolean last,
             Supplier<KeyBuffer> buffers) {
         this.keys = buffers.get();
+        this.present = keys.batch();
+        this.unmapped = buffers.get();
         this.known = buffers.get();
         this.functions = functions.isEmpty() ? null : new TextMapper(functions);
         this.inList = column.inList();
@@ -67,6 +75,10 @@ final class KeyColumn {
     /** For a carried column, in which one value that cannot be read must not cost the whole file its entries. */
     void markUnreadable() {
         marksUnreadable = true;
+    }
+
+    void round() {
+        rounds = true;
     }
 
     void start(GroupScan.OpenGroup group, int row) {
@@ -90,9 +102,9 @@ final class KeyColumn {
         if (entry == count) {
             nextPage(pages, 0);
         }
-        // Plain values are no larger than their page, but a dictionary multiplies its entries.
-        int entries =
-                flat == null || pages.page().usesDictionary() ? Math.min(count - entry, multiplied) : count - entry;
+        int entries = flat == null || pages.page().usesDictionary()
+                ? Math.min(count - entry, multiplied)
+                : plainEntriesWithin(budgetBytes, pages.page().values());
         if (inner == null) {
             return entries;
         }
@@ -103,12 +115,24 @@ final class KeyColumn {
         return rows;
     }
 
-    /** A key for each row, or in a list for each element. */
+    private int plainEntriesWithin(int budgetBytes, PlainValues values) {
+        int entries = count - entry;
+        while (value < values.count()
+                && values.start(Math.min(values.count(), value + entries) - 1) - values.start(value) > budgetBytes) {
+            entries /= 2;
+        }
+        return entries;
+    }
+
+    /** A key for each row. In a list it only begins them, and {@link #hasElement} goes on. */
     KeyBuffer encode(int rows) {
         keys.clear();
-        if ((inList || inner != null) && rowStarts.length <= rows) {
+        if (inner != null && rowStarts.length <= rows) {
             rowStarts = new int[2 * rows];
         }
+        rowsWanted = rows;
+        rowsBegun = 0;
+        rowsEnded = true;
         if (pages == null) {
             KeyBatch constant = known.batch();
             for (int i = 0; i < rows && !inList; i++) {
@@ -116,10 +140,11 @@ final class KeyColumn {
                 keys.endKey();
             }
         } else if (inner != null) {
-            encodeByLevels(pages, inner, rows);
+            encodeByLevels(pages, inner);
         } else {
             encodeFlat(pages, rows);
         }
+        showKeys();
         return keys;
     }
 
@@ -127,24 +152,35 @@ final class KeyColumn {
         return inList;
     }
 
-    int elementsIn(int row) {
-        return rowStarts[row + 1] - rowStarts[row];
+    /** Whether the row has an element that was not {@linkplain #put put} yet. Those of all earlier rows must have been. */
+    boolean hasElement(int row) {
+        while (nextElement == keys.count() && row + 1 >= rowsBegun && !rowsEnded) {
+            keys.clear();
+            encodeByLevels(Objects.requireNonNull(pages), Objects.requireNonNull(inner));
+            showKeys();
+        }
+        return nextElement < (row + 1 < rowsBegun ? rowStarts[row + 1] : keys.count());
     }
 
-    void requireElementsOf(KeyColumn other, int rows) {
-        if (inList && !Arrays.equals(rowStarts, 0, rows + 1, other.rowStarts, 0, rows + 1)) {
+    void requireElement(int row, boolean expected) {
+        if (inList && hasElement(row) != expected) {
             throw Objects.requireNonNull(pages)
                     .damaged("its lists differ in length from those of the field beside it", null);
         }
     }
 
-    /** Puts its part of one element's key, from what it has encoded last. */
-    void put(KeyBatch encoded, int row, int element, KeyBuffer target) {
-        if (inList && element == ElementKeys.NO_ELEMENT) {
+    /** Puts its part of the key of a row's next element, or of a row that has none. */
+    void put(int row, boolean ofElement, KeyBuffer target) {
+        if (inList && !ofElement) {
             target.putNull(last);
         } else {
-            target.putEncoded(encoded, inList ? rowStarts[row] + element : row);
+            target.putEncoded(present, inList ? nextElement++ : row);
         }
+    }
+
+    private void showKeys() {
+        present = keys.batch();
+        nextElement = 0;
     }
 
     /** Takes the values between two nulls in one go. */
@@ -165,26 +201,32 @@ final class KeyColumn {
     }
 
     /** A row may go on in the next page, so it ends only where another begins or the chunk ends. */
-    private void encodeByLevels(PageStream stream, FieldReader.Inner levels, int rows) {
-        int begun = 0;
+    private void encodeByLevels(PageStream stream, FieldReader.Inner levels) {
         do {
-            begun = encodeInPage(stream, levels, begun, rows);
-        } while (entry == count && enter(stream, stream.next()));
-        if (begun < rows) {
+            encodeInPage(stream, levels);
+        } while (!isFull() && entry == count && enter(stream, stream.next()));
+        rowsEnded = !isFull();
+        if (rowsEnded && rowsBegun < rowsWanted) {
             throw stream.damaged("it has fewer rows than its footer says", null);
         }
-        rowStarts[rows] = keys.count();
     }
 
-    /** Returns how many rows have begun by the end. */
-    private int encodeInPage(PageStream stream, FieldReader.Inner levels, int begunBefore, int rows) {
+    /** A list has no bound on its length, and a small page can repeat a long value without end. */
+    private boolean isFull() {
+        return inList && (keys.sizeInBytes() > MOST_PENDING_BYTES || keys.count() > MOST_ENTRIES);
+    }
+
+    private void encodeInPage(PageStream stream, FieldReader.Inner levels) {
         Page page = stream.page();
-        int mostPending = 1 + MOST_PENDING_BYTES / (longestKnown + 1);
-        int begun = begunBefore;
+        int mostPending = Math.min(
+                MOST_ENTRIES,
+                flat == null || page.usesDictionary() || entry == count
+                        ? 1 + MOST_PENDING_BYTES / (longestKnown + 1)
+                        : plainEntriesWithin(MOST_PENDING_BYTES, page.values()));
         int pending = 0;
-        for (; entry < count && (begun < rows || page.repetition(entry) > 0); entry++) {
+        for (; entry < count && (rowsBegun < rowsWanted || page.repetition(entry) > 0) && !isFull(); entry++) {
             if (page.repetition(entry) == 0) {
-                rowStarts[begun++] = keys.count() + pending;
+                rowStarts[rowsBegun++] = keys.count() + pending;
             }
             boolean stored = flat != null && page.hasValue(entry);
             boolean unstored = !stored
@@ -192,20 +234,14 @@ final class KeyColumn {
                     && page.definition(entry) >= levels.elementDefinition();
             pending += stored ? 1 : 0;
             if (unstored || pending == mostPending) {
-                putPending(stream, pending, begun);
+                putValues(stream, pending);
                 pending = 0;
             }
             if (unstored) {
                 putUnstored(page.definition(entry) >= levels.parentDefinition());
             }
         }
-        putPending(stream, pending, begun);
-        return begun;
-    }
-
-    private void putPending(PageStream stream, int values, int rowsBegun) {
-        putValues(stream, values);
-        ElementKeys.checkRow(keys, rowsBegun == 0 ? 0 : rowStarts[rowsBegun - 1]);
+        putValues(stream, pending);
     }
 
     private void putUnstored(boolean hasParent) {
@@ -230,7 +266,8 @@ final class KeyColumn {
     }
 
     private void convert(PageStream stream, int from, int to, KeyBuffer target) {
-        Conversion conversion = Objects.requireNonNull(flat).conversion();
+        Conversion exact = Objects.requireNonNull(flat).conversion();
+        Conversion conversion = rounds ? exact.rounding() : exact;
         try {
             if (marksUnreadable) {
                 convertOrMark(conversion, stream.page().values(), from, to, target);
@@ -241,6 +278,8 @@ final class KeyColumn {
                 conversion.keys(stream.page().values(), from, to, unmapped, true);
                 functions.putAll(unmapped.batch(), target, last);
             }
+        } catch (NoRoomException e) {
+            throw e;
         } catch (RuntimeException e) {
             throw Cursor.unfit(stream, e);
         }
@@ -252,6 +291,8 @@ final class KeyColumn {
             int length = values.length(i);
             try {
                 conversion.key(values.bytes(), start, length, target, last);
+            } catch (NoRoomException e) {
+                throw e;
             } catch (RuntimeException unfit) {
                 target.putUnreadable();
             }

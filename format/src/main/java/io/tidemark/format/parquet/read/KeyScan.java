@@ -1,32 +1,46 @@
 package io.tidemark.format.parquet.read;
 
+import io.tidemark.core.Allowance;
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapRoom;
+import io.tidemark.core.NoRoomException;
 import io.tidemark.format.key.CoveringKeys;
 import io.tidemark.format.key.ElementKeys;
 import io.tidemark.format.key.KeyBatch;
 import io.tidemark.format.key.KeyBuffer;
+import io.tidemark.format.key.KeyFilter;
 import io.tidemark.format.key.KeyVisitor;
 import io.tidemark.format.key.TextFunction;
+import io.tidemark.format.parquet.value.Conversion;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of all the rows of a file, in order, a batch at a time. */
+/** The keys of all the rows of a file, in order, a batch at a time. A row with a long list takes several batches. */
 public final class KeyScan {
     // Small enough that a batch is still in the processor's cache when its consumer reads it.
     private static final int BATCH_ROWS = 4096;
     private static final int BATCH_BYTES = 1 << 20;
 
+    private static final int BYTES_PER_ENTRY = 16;
+    /** Each element has a copy of the row's other terms and included values, so a small row could fill a store. */
+    private static final long MOST_ROW_BYTES = 4L << 30;
+
+    private final String location;
     private final GroupScan groups;
     private final List<KeyColumn> columns = new ArrayList<>();
     private final int keyColumns;
-    private final KeyBuffer joined = new KeyBuffer();
-    private final KeyBuffer joinedCarried = new KeyBuffer();
-    private final CoveringKeys covering = new CoveringKeys();
+    private final KeyBuffer joined;
+    private final KeyBuffer joinedCarried;
+    private final CoveringKeys covering;
     private final @Nullable ElementKeys elements;
+    private Allowance account = Allowance.CLAIMED;
+    private @Nullable KeyFilter sought;
 
     /** @param keyColumns how many of the columns make the key. With more, it gives {@link CoveringKeys}. */
     public KeyScan(
@@ -35,16 +49,23 @@ public final class KeyScan {
             List<Column> projected,
             int keyColumns,
             Map<Integer, List<TextFunction>> functions) {
-        this.elements = projected.stream().anyMatch(Column::inList) ? new ElementKeys(projected, joined) : null;
+        this.location = file.stored().location();
+        Allowance counted = bytes -> account.take(bytes);
+        Allowance memory = counted.after(new HeapRoom("the keys", location));
+        this.joined = new KeyBuffer(memory);
+        this.joinedCarried = new KeyBuffer(memory);
+        this.covering = new CoveringKeys(memory);
+        this.elements = projected.stream().anyMatch(Column::inList) ? new ElementKeys(projected, joined, memory) : null;
         this.keyColumns = keyColumns;
-        this.groups = new GroupScan(file, projection, file.stored().heapRoom());
+        this.groups =
+                new GroupScan(file, projection, counted.after(file.stored().heapRoom()));
         for (int i = 0; i < projected.size(); i++) {
             columns.add(new KeyColumn(
                     projected.get(i),
                     functions.getOrDefault(i, List.of()),
                     projection.reader(i),
                     i == keyColumns - 1 || i == projected.size() - 1,
-                    i < keyColumns ? KeyBuffer::new : KeyBuffer::keepingSignedZeros));
+                    i < keyColumns ? () -> new KeyBuffer(memory) : () -> KeyBuffer.keepingSignedZeros(memory)));
         }
     }
 
@@ -55,6 +76,27 @@ public final class KeyScan {
                 columns.get(keyColumns + i).markUnreadable();
             }
         }
+        return this;
+    }
+
+    /** All the memory that it takes from now on is asked of that allowance too. */
+    public KeyScan countedIn(Allowance allowance) {
+        account = allowance;
+        return this;
+    }
+
+    /**
+     * For a search, which then takes a list of any length. It may leave out the elements whose keys fail the test, and give a
+     * row's key more than once.
+     */
+    public KeyScan seeking(KeyFilter test) {
+        sought = test;
+        return this;
+    }
+
+    /** Its keys only tell which rows a search may need: see {@link Conversion#rounding}. */
+    public KeyScan rounding() {
+        columns.forEach(KeyColumn::round);
         return this;
     }
 
@@ -103,36 +145,90 @@ public final class KeyScan {
                 for (KeyColumn column : columns) {
                     rows = Math.min(rows, column.available(BATCH_BYTES));
                 }
-                consumer.accept(encode(rows));
+                encode(position - group.rows() + end - left, rows, consumer);
                 left -= rows;
             }
         }
         groups.release();
     }
 
-    private KeyBatch encode(int rows) {
-        List<KeyColumn> parts = columns.subList(0, keyColumns);
-        KeyBatch keys = elements == null ? join(parts, rows, joined) : joinElements(parts, rows, elements);
-        return keyColumns == columns.size()
-                ? keys
-                : covering.join(keys, join(columns.subList(keyColumns, columns.size()), rows, joinedCarried));
+    private void encode(int position, int rows, Consumer<KeyBatch> consumer) {
+        KeyBatch carried = keyColumns == columns.size()
+                ? null
+                : join(columns.subList(keyColumns, columns.size()), rows, joinedCarried);
+        if (elements == null) {
+            consumer.accept(withCarried(join(columns.subList(0, keyColumns), rows, joined), carried, 0));
+        } else {
+            joinElements(position, rows, carried, elements, consumer);
+        }
     }
 
-    private KeyBatch joinElements(List<KeyColumn> parts, int rows, ElementKeys target) {
-        List<KeyBatch> encoded =
-                parts.stream().map(part -> part.encode(rows).batch()).toList();
-        KeyColumn list = parts.stream().filter(KeyColumn::inList).findFirst().orElseThrow();
-        parts.forEach(part -> part.requireElementsOf(list, rows));
-        target.clear();
-        for (int next = 0; next < rows; next++) {
-            int row = next;
-            target.addRow(list.elementsIn(row), element -> {
-                for (int i = 0; i < encoded.size(); i++) {
-                    parts.get(i).put(encoded.get(i), row, element, joined);
+    private KeyBatch withCarried(KeyBatch keys, @Nullable KeyBatch carried, int firstRow) {
+        return carried == null ? keys : covering.join(keys, carried, firstRow);
+    }
+
+    private void joinElements(
+            int position, int rows, @Nullable KeyBatch carried, ElementKeys target, Consumer<KeyBatch> consumer) {
+        KeyColumn[] parts = columns.subList(0, keyColumns).toArray(KeyColumn[]::new);
+        KeyColumn list = Stream.of(parts).filter(KeyColumn::inList).findFirst().orElseThrow();
+        Stream.of(parts).forEach(part -> part.encode(rows));
+        KeyFilter wanted = sought == null ? KeyFilter.ANY : sought;
+        int firstRow = 0;
+        // Discarded keys count too, so that the consumer hears of all work.
+        long madeBytes = 0;
+        for (int row = 0; row < rows; row++) {
+            int carriedBytes = carried == null ? 0 : carried.offsets()[row + 1] - carried.offsets()[row];
+            long rowBytes = 0;
+            boolean more = hasElement(parts, list, row);
+            for (boolean standIn = !more && target.keyForEveryRow(); more || standIn; standIn = false) {
+                int start = joined.sizeInBytes();
+                for (KeyColumn part : parts) {
+                    part.put(row, more, joined);
                 }
-            });
+                long keyBytes = (long) BYTES_PER_ENTRY + joined.sizeInBytes() - start;
+                madeBytes += keyBytes;
+                if (target.endKey(wanted)) {
+                    madeBytes += carriedBytes;
+                    rowBytes += keyBytes + carriedBytes;
+                }
+                if (madeBytes >= BATCH_BYTES) {
+                    checkRow(position + row, rowBytes);
+                    give(target, carried, firstRow, consumer);
+                    firstRow = row;
+                    madeBytes = 0;
+                }
+                more = hasElement(parts, list, row);
+            }
+            target.endRow();
         }
-        return target.batch();
+        give(target, carried, firstRow, consumer);
+    }
+
+    private static boolean hasElement(KeyColumn[] parts, KeyColumn list, int row) {
+        boolean has = list.hasElement(row);
+        for (KeyColumn part : parts) {
+            part.requireElement(row, has);
+        }
+        return has;
+    }
+
+    private void give(ElementKeys keys, @Nullable KeyBatch carried, int firstRow, Consumer<KeyBatch> consumer) {
+        consumer.accept(withCarried(keys.batch(), carried, firstRow));
+        if (sought != null) {
+            keys.forgetRow();
+        }
+        keys.clear();
+    }
+
+    private void checkRow(int position, long bytes) {
+        if (sought == null && bytes > MOST_ROW_BYTES) {
+            throw new NoRoomException(
+                    ErrorCode.TOO_LARGE,
+                    "Cannot index row " + position + " of " + location + ": the entries of its list take over "
+                            + (MOST_ROW_BYTES >> 30)
+                            + " GiB. Delete the row and purge the table, or index fewer columns beside the list.",
+                    location);
+        }
     }
 
     private static KeyBatch join(List<KeyColumn> parts, int rows, KeyBuffer target) {

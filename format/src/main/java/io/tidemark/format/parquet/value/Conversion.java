@@ -10,6 +10,11 @@ public interface Conversion {
     /** Puts the same bytes as {@link KeyBuffer#put} would for {@link #value}, making no object for common types. */
     void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last);
 
+    /** The same, but the key of a value that it cannot hold is that of the one which a reader would ask for, where that is known. */
+    default Conversion rounding() {
+        return this;
+    }
+
     /** Puts and ends a key for each of the values from one index up to another. */
     default void keys(PlainValues values, int from, int to, KeyBuffer keys, boolean last) {
         for (int i = from; i < to; i++) {

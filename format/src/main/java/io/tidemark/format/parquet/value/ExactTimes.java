@@ -12,6 +12,11 @@ record ExactTimes(Conversion stored) implements Conversion {
     }
 
     @Override
+    public Conversion rounding() {
+        return stored;
+    }
+
+    @Override
     public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
         IntegralConversion.timestampMicros(LittleEndian.getLong(bytes, start));
         stored.key(bytes, start, length, keys, last);

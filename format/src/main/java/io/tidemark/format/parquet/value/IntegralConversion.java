@@ -16,7 +16,10 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
 
     @Override
     public Object value(byte[] bytes, int start, int length) {
-        long number = read(bytes, start);
+        return valueOf(read(bytes, start));
+    }
+
+    private Object valueOf(long number) {
         return switch (type) {
             case INT -> Integer.valueOf(Math.toIntExact(number));
             case BOOLEAN -> Boolean.valueOf(number != 0);
@@ -35,6 +38,15 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             case BOOLEAN -> keys.putBoolean(number != 0, last);
             default -> keys.putLong(number, last);
         }
+    }
+
+    @Override
+    public Conversion rounding() {
+        if (kind != Kind.NANOS && kind != Kind.TIME_NANOS) {
+            return this;
+        }
+        return new Boxed(
+                type, (bytes, start, length) -> valueOf(Math.floorDiv(LittleEndian.getLong(bytes, start), THOUSAND)));
     }
 
     private long read(byte[] bytes, int start) {

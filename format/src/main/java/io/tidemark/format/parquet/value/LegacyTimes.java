@@ -32,6 +32,11 @@ public record LegacyTimes(Conversion stored, Instant safeFrom, boolean keysToo) 
         stored.key(bytes, start, length, keys, last);
     }
 
+    @Override
+    public Conversion rounding() {
+        return new LegacyTimes(stored.rounding(), safeFrom, keysToo);
+    }
+
     /** Of a date, a timestamp or a count of nanoseconds. */
     public static Instant instantOf(Object value) {
         if (value instanceof LocalDate date) {

@@ -14,6 +14,26 @@ record MissingTimes(Conversion stored) implements Conversion {
         return stored.value(bytes, start, length);
     }
 
+    /** It was meant as null. */
+    @Override
+    public Conversion rounding() {
+        return new Conversion() {
+            @Override
+            public Object value(byte[] bytes, int start, int length) {
+                return MissingTimes.this.value(bytes, start, length);
+            }
+
+            @Override
+            public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
+                if (LittleEndian.getLong(bytes, start) == Long.MIN_VALUE) {
+                    keys.putNull(last);
+                } else {
+                    stored.rounding().key(bytes, start, length, keys, last);
+                }
+            }
+        };
+    }
+
     @Override
     public void key(byte[] bytes, int start, int length, KeyBuffer keys, boolean last) {
         value(bytes, start, length);
