@@ -128,6 +128,11 @@ class ImportTest(TableTest):
                 rows_of(table.scan("area = 'west'", selected_fields=("id",)))
             self.assertEqual(rows_of(table.scan("area = 'west' and id > 0")), [{"id": 1, "area": "west"}])
 
+    def test_plain_manifests_lead_pyiceberg_to_a_path_column_that_is_not_selected(self) -> None:
+        self.put("area=west/a.parquet", pa.table({"id": [1]}))
+        self.import_folder()
+        self.assertEqual(rows_of(self.load(warehouse="plain").scan("area = 'west'", selected_fields=("id",))), [{"id": 1}])
+
     def test_a_failed_import_leaves_no_table(self) -> None:
         self.put("a.parquet", pa.table({"id": [1]}))
         self.put("b.parquet", pa.table({"id": ["text"]}))

@@ -66,6 +66,8 @@ class ReadTest(TableTest):
         for read in [lambda: rows_of(old.scan()), lambda: rows_of(old.scan(limit=1)), lambda: old.scan().count()]:
             with self.assertRaisesRegex(ValueError, "the-table-was-made-again"):
                 read()
+        with self.assertRaisesRegex(BadRequestError, "made again"):
+            old.to_polars().select("price").collect()
         self.assertEqual(rows_of(new.scan("id = 'a'")), [{"id": "a", "weight": 77}])
         self.assertEqual(new.scan().count(), 1)
         self.assertEqual(new.to_polars().collect().rows(), [("a", 77)])
@@ -90,6 +92,13 @@ class ReadTest(TableTest):
                     rows_of(old.scan())
                 table.append(pa.table({"id": [2]}))
                 self.assertEqual(rows_of(table.scan()), [{"id": 2}])
+
+    def test_the_entries_of_a_table_with_a_deleted_row_are_listed(self) -> None:
+        self.create(["id"], id="long")
+        self.write([{"id": 1}, {"id": 2}])
+        self.write([{"id": 1}], "deletes")
+        inspect = self.load().inspect
+        self.assertEqual([len(inspect.entries()), len(inspect.files()), len(inspect.delete_files())], [2, 2, 1])
 
     def test_filters_on_every_type(self) -> None:
         moment = datetime.datetime(2027, 1, 5, 10, 0, 0, 250)

@@ -11,3 +11,5 @@
 **The cost.** A residual's floats have more digits.
 
 **The test** is `ManifestReadersTest.aFloatIsFoundThoughItsShortestTextIsAnotherNumberAsADouble`.
+
+**The widened column** had the fault, as `FollowTest.theGreatestFloatMeansWhatTheClientsSchemaSaysOnceItsColumnIsWidened` showed. The request does not say which type its client knows, so the filter that goes back lets the client decide. `x = m AND x = n`, with two doubles that round to the greatest float, holds for that float and for no double. `FloatComparisons` adds such conditions. `7.038531e-26` is still rounded twice there.

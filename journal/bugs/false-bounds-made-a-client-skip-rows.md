@@ -7,8 +7,15 @@
 **The cause.** fastparquet takes such bounds in the order of the categories. We ignore them, but the client's reader does not.
 
 **The fix.** For a table of our own, such a column is compared with its bounds, and a file that breaks them has a quirk. A plan that filters on that column is then refused, and a purge mends the file. The first version refused every read of the file, also those that were right.
-**A followed table still has the bug**, as its source does. Its manifests repeat the bounds and do not name the writer, so a plan would have to open every file that it rules out, and then copy those that mislead. Files that were taken in earlier are not inspected again.
+A followed table kept the bug at first. Its manifests repeat the bounds and do not name the writer, so a plan would have to open every file that it rules out, and then copy those that mislead. Files that were taken in earlier are not inspected again.
 
 **The cost.** The categorical columns of fastparquet's files with statistics are read once.
 
 **The test** is `HiddenNaNTest.soIsAValueThatFastparquetLeftOutOfItsBounds`.
+
+**Later, the rows instead of a refusal.** A plan now names a copy of such a file, and so do an own table's manifests. Beyond 256 files or 64 MiB the plan is still refused.
+
+For a followed table, `SourceStatistics` finds the files. fastparquet writes no field ids, so only a source with a name mapping can have them. Each server reads the footers of such a source's files once for each manifest, and then the filter's columns of those that fastparquet wrote. They are planned by their partitions alone, and handed out as copies or refused.
+Marking them at take-in would have been free. It lost because tables that are followed already have no marks, and each filtered plan would wait for the follower.
+
+Above 4,096 files, each manifest's first file speaks for the others, so one such file among another writer's goes unnoticed there. So does any for a client that reads a source's manifests. The test is `test_false_bounds_hide_no_row`.

@@ -13,3 +13,5 @@
 **Test.** `test_a_list_with_zero_finds_a_row_group_of_only_zeros` in `interop/pyiceberg`.
 
 **What remains** (`known-bugs/iceberg/41`). A followed table has no such guard. The same delete file would have to lie in our store, which a reader of the source may not reach, and that was not built. A file that Spark wrote was read rightly, and one that pyarrow wrote was not.
+
+Followed tables got the guard [later](pyiceberg-missed-followed-nan-and-zeros.md).

@@ -1,4 +1,4 @@
-"""Spark's changelog with an end and no start is empty, with no error, once over 100 later commits have been made.
+"""Spark's changelog with an end and no start is empty, with no error, once over 1,100 later commits have been made.
 
 All are retained.
 --control makes 10 later commits.
@@ -23,7 +23,7 @@ def case(site):
     time.sleep(0.5)
     end = int(time.time() * 1000)
     time.sleep(0.5)
-    for row in range(10 if CONTROL else 120):
+    for row in range(10 if CONTROL else 1120):
         node.write("t", {"id": [100 + row]})
     got = attempt(changes)
     return got == [1, 2] or (isinstance(got, str) and not CONTROL), f"expected [1, 2] or an error, got {got}"

@@ -19,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,6 +135,22 @@ class SetbackTest {
         List<JsonNode> log = metadata.get("snapshot-log").findValues("snapshot-id");
         assertThat(log).hasSizeGreaterThan(2).endsWith(metadata.get("current-snapshot-id"));
         assertThat(metadata.get("snapshots").findValues("snapshot-id")).doesNotContain(log.get(log.size() - 2));
+        List<JsonNode> times = metadata.get("snapshot-log").findValues("timestamp-ms");
+        long restored = times.getLast().asLong();
+        long firstLost = times.get(times.size() - 2).asLong();
+        assertThat(listBySnapshotTimes(metadata, restored - 1)).contains("restored-from-a-backup");
+        assertThat(listBySnapshotTimes(metadata, restored)).isEqualTo(listBySnapshotTimes(metadata, firstLost - 1));
+    }
+
+    private static String listBySnapshotTimes(JsonNode metadata, long millis) {
+        return metadata.get("snapshots")
+                .valueStream()
+                .filter(snapshot -> snapshot.get("timestamp-ms").asLong() <= millis)
+                .max(Comparator.comparingLong(
+                        snapshot -> snapshot.get("timestamp-ms").asLong()))
+                .orElseThrow()
+                .get("manifest-list")
+                .asText();
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.tidemark.interop;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.connector.Field;
 import io.tidemark.connector.Filter;
 import io.tidemark.connector.Plan;
@@ -20,6 +21,7 @@ import io.tidemark.format.schema.Type;
 import io.tidemark.interop.source.RestCatalogServer;
 import io.tidemark.interop.source.SourceFiles;
 import io.tidemark.store.MemoryStore;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -158,16 +160,14 @@ class ConnectorPlansTest {
         follow("id");
         PlanRequest hasty = request(Filter.in(ID, List.of(5))).withWait(Duration.ofMillis(1));
         CompletableFuture<?> silence = new CompletableFuture<>();
+        long before = threads();
         catalog.holdRequestsUntil(silence);
         try {
-            for (int i = 0; i < 50; i++) {
+            for (int i = 0; i < 200; i++) {
                 assertThat(reason(hasty)).isEqualTo("snapshot_unknown");
             }
 
-            assertThat(Thread.getAllStackTraces().values().stream()
-                            .filter(stack -> Arrays.toString(stack).contains("SourceView"))
-                            .count())
-                    .isLessThan(10);
+            assertThat(threads() - before).isLessThan(100);
         } finally {
             silence.complete(null);
         }
@@ -398,5 +398,12 @@ class ConnectorPlansTest {
                 .stream()
                 .map(List::of)
                 .toList();
+    }
+
+    private static long threads() {
+        try (TidemarkClient server =
+                TidemarkClient.builder(List.of(URI.create(cluster.url(1)))).build()) {
+            return server.get("/v1/stats").get("threads").asLong();
+        }
     }
 }

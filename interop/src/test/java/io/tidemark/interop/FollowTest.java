@@ -63,6 +63,7 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.ExpressionParser;
 import org.apache.iceberg.expressions.Expressions;
@@ -910,6 +911,68 @@ class FollowTest {
         for (Expression filter : List.of(ofFlink, likeSparks)) {
             assertThat(planLikeFlink(current(), filter)).isNotEmpty().noneMatch(FollowTest::stopsFlink);
         }
+    }
+
+    @Test
+    void theGreatestFloatMeansWhatTheClientsSchemaSaysOnceItsColumnIsWidened() throws IOException {
+        source = lake.createTable(TableIdentifier.of("db", name), new Schema(optional(1, "w", Types.FloatType.get())));
+        source.newAppend()
+                .appendFile(new SourceFiles(source)
+                        .data(Stream.of(
+                                        Float.NEGATIVE_INFINITY,
+                                        -Float.MAX_VALUE,
+                                        1f,
+                                        Float.MAX_VALUE,
+                                        Float.POSITIVE_INFINITY)
+                                .map(value -> new Object[] {value})
+                                .toList()))
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
+            Table old = tidemark.loadTable(TableIdentifier.of("default", name));
+            source.updateSchema().updateColumn("w", Types.DoubleType.get()).commit();
+            Table fresh = tidemark.loadTable(TableIdentifier.of("default", name));
+            for (Object literal : List.<Object>of(Float.MAX_VALUE, -Float.MAX_VALUE, 3.4028235e38, -3.4028235e38)) {
+                Table table = literal instanceof Float ? old : fresh;
+                for (Expression filter : List.<Expression>of(
+                        Expressions.equal("w", literal), Expressions.notEqual("w", literal),
+                        Expressions.lessThan("w", literal), Expressions.lessThanOrEqual("w", literal),
+                        Expressions.greaterThan("w", literal), Expressions.greaterThanOrEqual("w", literal))) {
+                    Evaluator own = new Evaluator(table.schema().asStruct(), filter);
+                    assertThat(IcebergGenerics.read(table).where(filter).build())
+                            .as("%s", filter)
+                            .containsExactlyElementsOf(CloseableIterable.filter(
+                                    IcebergGenerics.read(table).build(), own::eval));
+                }
+            }
+        }
+    }
+
+    @Test
+    void polarsGetsPositionDeletesOnlyWithTheFilesThatTheyName() {
+        create(2);
+        DataFile first = append(0, 4, "north");
+        append(4, 8, "north");
+        DeleteFile deletes = files.positionDeletes(Map.of(first, List.of(1)));
+        source.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(source.spec())
+                        .ofPositionDeletes()
+                        .withPath(deletes.location())
+                        .withPartition(deletes.partition())
+                        .withFileSizeInBytes(deletes.fileSizeInBytes())
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+
+        var tasks = cluster.client
+                .post("/iceberg/v1/namespaces/default/tables/" + name + "/plan", Map.of())
+                .get("file-scan-tasks");
+
+        assertThat(tasks)
+                .hasSize(2)
+                .allMatch(task -> task.has("delete-file-references")
+                        == task.at("/data-file/file-path").asText().equals(first.location()));
     }
 
     @Test

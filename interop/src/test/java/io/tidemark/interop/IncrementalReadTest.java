@@ -224,8 +224,37 @@ class IncrementalReadTest {
         try (RESTCatalog usual = connect("");
                 RESTCatalog streams = connect("streams")) {
             long time = load(streams, "large").snapshot(IDS.get(4)).timestampMillis();
-            assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(load(usual, "large"), time))
+            Table table = load(usual, "large");
+            assertThatThrownBy(() -> files(table.newIncrementalAppendScan()
+                            .fromSnapshotInclusive(SnapshotUtil.oldestAncestorAfter(table, time)
+                                    .snapshotId())))
+                    .hasStackTraceContaining("earlier-commits-are-not-listed");
+            assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(table, 1))
                     .hasMessageContaining("Cannot find snapshot older than");
+        }
+    }
+
+    @Test
+    void aChangelogThatEndsAtAnUnlistedCommitFailsAndIsNotEmpty() throws IOException {
+        try (RESTCatalog usual = connect("");
+                RESTCatalog streams = connect("streams")) {
+            Table table = load(usual, "large");
+            long time = load(streams, "large").snapshot(IDS.get(4)).timestampMillis();
+            // As Spark finds them. It reads nothing if the end is missing, or is the start.
+            long end = StreamSupport.stream(SnapshotUtil.currentAncestors(table).spliterator(), false)
+                    .filter(snapshot -> snapshot.timestampMillis() <= time)
+                    .findFirst()
+                    .orElseThrow()
+                    .snapshotId();
+            long start = SnapshotUtil.oldestAncestorAfter(
+                            table, load(streams, "large").snapshot(IDS.get(1)).timestampMillis())
+                    .snapshotId();
+
+            assertThat(start).isNotEqualTo(end);
+            var changelog = table.newIncrementalChangelogScan().toSnapshot(end);
+            for (var scan : List.of(changelog, changelog.fromSnapshotExclusive(start))) {
+                assertThatThrownBy(() -> files(scan)).hasStackTraceContaining("earlier-commits-are-not-listed");
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -177,6 +178,60 @@ class ManifestReadersTest extends WithJavaCatalog {
     }
 
     @Test
+    void aMisleadingFileAmongManyOthersIsListedAsACopy() throws Exception {
+        takeNaNBetweenBounds("rare");
+        Path ordinary = write("common", "optional float v;", List.of(row -> row.append("v", 1f)));
+        Path more = Files.createDirectories(folder.resolve("lake/common"));
+        for (int copy = 0; copy < 256; copy++) {
+            Files.copy(ordinary, more.resolve(copy + ".parquet"));
+        }
+        cluster.command("import", "rare", more.toString());
+
+        try (RESTCatalog streams = StockClients.connect(cluster.url(0), Map.of("warehouse", "streams"))) {
+            Table table = streams.loadTable(TableIdentifier.of("default", "rare"));
+            assertThat(firstColumn(IcebergGenerics.read(table).where(Expressions.greaterThan("v", 5f))))
+                    .containsExactly(Float.NaN);
+        }
+    }
+
+    @Test
+    void underAPlanEveryComparisonTakesBothZerosForEqual() throws IOException {
+        cluster.client
+                .createTable(
+                        "signs",
+                        List.of(new ColumnDefinition("v", "double", true), new ColumnDefinition("w", "float", true)),
+                        List.of(),
+                        null)
+                .writer()
+                .write(
+                        "a",
+                        Stream.of(-1.0, -0.0, 0.0, 1.0)
+                                .map(value -> new Object[] {value, value.floatValue()})
+                                .toList())
+                .instantOrThrow();
+        Table table = catalog.loadTable(TableIdentifier.of("default", "signs"));
+        for (String column : List.of("v", "w")) {
+            for (double zero : List.of(0.0, -0.0)) {
+                Map<Expression, Integer> rows = Map.of(
+                        Expressions.equal(column, zero), 2,
+                        Expressions.notEqual(column, zero), 2,
+                        Expressions.lessThan(column, zero), 1,
+                        Expressions.lessThanOrEqual(column, zero), 3,
+                        Expressions.greaterThan(column, zero), 1,
+                        Expressions.greaterThanOrEqual(column, zero), 3,
+                        Expressions.not(Expressions.lessThan(column, zero)), 3,
+                        Expressions.in(column, zero, 1.0), 3,
+                        Expressions.notIn(column, zero, 1.0), 1);
+                for (var filter : rows.entrySet()) {
+                    assertThat(firstColumn(IcebergGenerics.read(table).where(filter.getKey())))
+                            .as("%s", filter)
+                            .hasSize(filter.getValue());
+                }
+            }
+        }
+    }
+
+    @Test
     void aNaNInAPathIsRead() throws Exception {
         cluster.client.createTable(
                 "paths",
@@ -234,6 +289,9 @@ class ManifestReadersTest extends WithJavaCatalog {
                 List.of(row -> row.append("b", 2L).append("a", 1L)));
         for (RESTCatalog each : List.of(manifests, catalog)) {
             assertThat(firstColumn(IcebergGenerics.read(each.loadTable(TableIdentifier.of("default", "swapped")))))
+                    .containsExactly(1L);
+            assertThat(firstColumn(IcebergGenerics.read(each.loadTable(TableIdentifier.of("default", "swapped")))
+                            .caseInsensitive()))
                     .containsExactly(1L);
         }
         assertThatThrownBy(() -> exportInPlace("swapped")).hasMessageContaining("by position");

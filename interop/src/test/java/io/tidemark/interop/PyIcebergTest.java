@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.minio.MinioServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,8 +27,14 @@ class PyIcebergTest {
 
     @Test
     void onTheFolderStore() throws Exception {
-        try (TestCluster cluster = new TestCluster(folder)) {
-            run(cluster, Map.of("LAKE", folder.resolve("lake").toString()), "discover");
+        Path sources = folder.resolve("sources.db");
+        Path properties = Files.writeString(
+                folder.resolve("lake.properties"),
+                "type=jdbc\nwarehouse=" + folder.resolve("lake") + "\nuri=jdbc:sqlite:" + sources
+                        + "?busy_timeout=60000\n");
+        try (TestCluster cluster =
+                new TestCluster(folder, "the cluster", options -> options.catalog("lake", properties))) {
+            run(cluster, Map.of("LAKE", folder.resolve("lake").toString(), "SOURCES", sources.toString()), "discover");
         }
     }
 

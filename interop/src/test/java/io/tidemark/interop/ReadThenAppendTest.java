@@ -117,18 +117,23 @@ class ReadThenAppendTest extends WithJavaCatalog {
 
     @ParameterizedTest
     @ValueSource(strings = {"id", "id_v"})
-    void aSnapshotThatWasChosenBeforeALaterLoadCountsUntilItIsAskedForAgain(String columns) throws IOException {
+    void aSnapshotThatWasChosenBeforeALaterLoadCountsAlsoAfterAnotherStatementWasRefused(String columns)
+            throws IOException {
         String name = "pinned_" + columns;
         Table table = create(name, KEYED);
         TableScan keys = table.newScan()
                 .select(columns.split("_"))
                 .useSnapshot(table.currentSnapshot().snapshotId());
+        long chosen = table.currentSnapshot().sequenceNumber();
         otherWrites(name, 1);
         table.refresh();
         scan(keys);
         assertThatThrownBy(() -> insert(table.newAppend(), table, 1))
                 .hasMessageContaining("has written one of its keys");
         scan(keys);
+        assertThatThrownBy(() -> insert(table.newAppend(), table, 1)).hasMessageContaining(name + "@INSTANT");
+
+        scan(catalog.loadTable(name(name + "@" + chosen)));
         insert(table.newAppend(), table, 1);
         assertThat(cluster.scan(name)).contains(List.of("1", "own"));
     }
@@ -231,6 +236,32 @@ class ReadThenAppendTest extends WithJavaCatalog {
             insertAs(engine, table, 1);
         }
         assertThat(cluster.scan(name)).contains(List.of("1", "own"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"manifests,0", "manifests,3", "streams,3", "plain,3"})
+    void noOtherThreadOfSparkHidesAScanWhoseReportWasLost(String warehouse, int earlier) throws IOException {
+        String name = "threads_" + warehouse + earlier;
+        create(name, KEYED);
+        try (RESTCatalog spark = StockClients.connect(cluster.url(0), Map.of("warehouse", warehouse))) {
+            Table table = spark.loadTable(name(name));
+            for (int statement = 0; statement < earlier; statement++) {
+                insertAs("spark", table, 1);
+            }
+            DataFile merged = rowOf(table, 1);
+            otherWrites(name, 1);
+            insertAs("spark", table, 2);
+            otherWrites(name, 3);
+            insertAs("spark", spark.loadTable(name(name)), 3);
+
+            assertThatThrownBy(() -> table.newAppend()
+                            .appendFile(merged)
+                            .set("engine-name", "spark")
+                            .commit())
+                    .hasMessageContaining("has written one of its keys");
+            assertThat(cluster.scan(name)).contains(List.of("1", "other"), List.of("3", "own"));
+            insertAs("spark", table, 1);
+        }
     }
 
     @Test

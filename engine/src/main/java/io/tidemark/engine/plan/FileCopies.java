@@ -25,7 +25,7 @@ public record FileCopies(Storage context, TableSource source, TableState state) 
 
     /** Only the first call for these rows writes, whichever server makes it. */
     public Copy of(DataFile file, RoaringBitmap dead) {
-        String location = PlanObjects.copy(state, file, dead);
+        String location = PlanObjects.inAStoreInUse(context, PlanObjects.copy(state, file, dead));
         long size = context.store().stat(location).map(ObjectInfo::size).orElseGet(() -> write(file, dead, location));
         return new Copy(location, size, file.rows() - dead.getCardinality());
     }

@@ -3,6 +3,7 @@ package io.tidemark.engine.plan;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.Storage;
+import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Finds the values that readers in Java order otherwise than engines do, and so skip row groups wrongly by. Statistics do
@@ -33,8 +35,15 @@ public record OddValues(Storage context) {
     private static final int VALUES_PER_FILE = 1 << 14;
 
     private enum Kind {
-        NEGATIVE_ZERO,
-        NAN
+        ZERO(0.0),
+        NEGATIVE_ZERO(-0.0),
+        NAN(Double.NaN);
+
+        final Double value;
+
+        Kind(double value) {
+            this.value = value;
+        }
     }
 
     private record Holds(ParquetSource origin, Column column, Kind kind) implements CacheKey {}
@@ -80,13 +89,32 @@ public record OddValues(Storage context) {
         return read(file, column, Kind.NEGATIVE_ZERO, dead);
     }
 
+    /** @param anywhere also between bounds that differ */
+    public boolean hidesNaN(ParquetSource file, Column column, boolean anywhere) {
+        ParquetFiles parquet = context.parquet();
+        return holdsAmong(
+                anywhere ? parquet.rowsThatWouldHideNaN(file, column) : parquet.rowsWithEqualBounds(file, column),
+                file,
+                column,
+                Kind.NAN);
+    }
+
+    public boolean hasGroupOfZeros(ParquetSource file, Column column) {
+        RoaringBitmap rows = context.parquet().rowsWithEqualBounds(file, column);
+        return holdsAmong(rows, file, column, Kind.ZERO) || holdsAmong(rows, file, column, Kind.NEGATIVE_ZERO);
+    }
+
+    private boolean holdsAmong(RoaringBitmap rows, ParquetSource file, Column column, Kind kind) {
+        return !rows.isEmpty() && read(file, column, kind, row -> !rows.contains(row));
+    }
+
     public <T> boolean anyPasses(List<T> items, Predicate<T> test) {
         return items.stream()
                 .gather(Gatherers.windowFixed(FILES_AT_A_TIME))
                 .anyMatch(batch -> !passing(batch, test).isEmpty());
     }
 
-    private <T> List<T> passing(List<T> items, Predicate<T> test) {
+    public <T> List<T> passing(List<T> items, Predicate<T> test) {
         List<Boolean> passed = context.scheduler().map(items, PARALLEL_READS, test::test);
         return IntStream.range(0, items.size())
                 .filter(passed::get)
@@ -133,9 +161,9 @@ public record OddValues(Storage context) {
 
     private boolean read(ParquetSource file, Column column, Kind kind, IntPredicate dead) {
         Iterator<Object[]> rows = context.parquet().open(file).rowsSkipping(List.of(column), dead);
-        Double wanted = kind == Kind.NAN ? Double.NaN : -0.0;
+
         while (rows.hasNext()) {
-            if (Arrays.stream(rows.next()).anyMatch(value -> contains(value, wanted))) {
+            if (Arrays.stream(rows.next()).anyMatch(value -> contains(value, kind.value))) {
                 return true;
             }
         }

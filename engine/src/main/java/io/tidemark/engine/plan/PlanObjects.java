@@ -57,7 +57,21 @@ public final class PlanObjects {
         ByteBuffer position = ByteBuffer.allocate(Integer.BYTES);
         dead.forEach((int row) -> positions.update(position.putInt(0, row).array()));
         return state.paths().plans() + "copy-" + file.id() + "-" + identityOf(file) + "-" + dead.getCardinality() + "-"
-                + Long.toHexString(positions.getValue()) + "-" + state.schema().lastColumnId() + ".parquet";
+                + Long.toHexString(positions.getValue()) + "-" + versionOfColumns(state, file) + ".parquet";
+    }
+
+    /** An own table only gains columns. A source can also change their types, and which of a file's fields they mean. */
+    private static String versionOfColumns(TableState state, DataFile file) {
+        return state.following() == null
+                ? String.valueOf(state.schema().lastColumnId())
+                : UUID.nameUUIDFromBytes(
+                                (state.schema().columns() + " " + file.source().binding())
+                                        .getBytes(StandardCharsets.UTF_8))
+                        .toString();
+    }
+
+    static String inAStoreInUse(Storage context, String copy) {
+        return context.store().health().inAStoreInUse(copy, copy.lastIndexOf('-') + 1);
     }
 
     /** After a restore its id may be another file's, and a repair may accept other rows under its location. */

@@ -153,11 +153,13 @@ public final class RowFiles {
     private <G> Map<G, ParquetSource> store(Request request, Map<G, List<Object[]>> groups) {
         List<Map.Entry<String, List<Object[]>>> named = groups.values().stream()
                 .map(rows -> Map.entry(
-                        PlanObjects.rows(
-                                request.state(),
-                                request.at(),
-                                context.scheduler().nowMillis(),
-                                context.scheduler().uniqueName()),
+                        PlanObjects.inAStoreInUse(
+                                context,
+                                PlanObjects.rows(
+                                        request.state(),
+                                        request.at(),
+                                        context.scheduler().nowMillis(),
+                                        context.scheduler().uniqueName())),
                         rows))
                 .toList();
         List<ParquetSource> files = context.scheduler()

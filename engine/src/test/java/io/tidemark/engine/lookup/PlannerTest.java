@@ -2,10 +2,17 @@ package io.tidemark.engine.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.plan.ColumnFilter;
+import io.tidemark.engine.plan.FileCopies;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
+import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.plan.Planner;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.Standing;
+import io.tidemark.store.health.StoreHealth;
+import io.tidemark.store.wrapper.ForwardingStore;
 import io.tidemark.timeline.state.DataFile;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +49,35 @@ class PlannerTest {
                         .positions()
                         .orElseThrow())
                 .isEqualTo(Map.of(0L, RoaringBitmap.bitmapOf(1), 1L, RoaringBitmap.bitmapOf(1)));
+    }
+
+    @Test
+    void theCopyOfAFileAvoidsAStoreThatIsAway() {
+        NodeContext node = table.reader.context();
+        DataFile file = plan(Filter.EVERY_ROW).files().getFirst();
+        String first = new FileCopies(node, table, table.fresh())
+                .of(file, new RoaringBitmap())
+                .location();
+        ObjectStore partly = new ForwardingStore(node.store()) {
+            @Override
+            public StoreHealth health() {
+                return new StoreHealth() {
+                    @Override
+                    public Standing standingOf(String location) {
+                        return location.equals(first) ? Standing.AWAY : Standing.IN_USE;
+                    }
+                };
+            }
+        };
+        NodeContext cutOff = new NodeContext(
+                node.scheduler(), partly, node.cache(), node.transport(), node.metrics(), node.settings());
+
+        String second = new FileCopies(cutOff, table, table.fresh())
+                .of(file, new RoaringBitmap())
+                .location();
+
+        assertThat(second).isNotEqualTo(first).contains("/copy-");
+        assertThat(PlanObjects.outdated(table.fresh(), second)).isFalse();
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -81,6 +82,22 @@ final class FileBounds {
 
     /** The rows of the groups in which floating-point values have a number for their upper bound. It hides any NaN there. */
     static RoaringBitmap rowsBelowANumber(FileMetaData metadata, Projection projection) {
+        return rowsOfFloats(metadata, projection, FileBounds::endsAtANumber);
+    }
+
+    /** The rows of the groups in which floating-point values have equal bounds, as -0.0 and 0.0 are. */
+    static RoaringBitmap rowsWithEqualBounds(FileMetaData metadata, Projection projection) {
+        return rowsOfFloats(
+                metadata,
+                projection,
+                statistics -> statistics != null
+                        && numberIn(statistics.isSetMin_value() ? statistics.getMin_value() : statistics.getMin())
+                                == numberIn(
+                                        statistics.isSetMax_value() ? statistics.getMax_value() : statistics.getMax()));
+    }
+
+    private static RoaringBitmap rowsOfFloats(
+            FileMetaData metadata, Projection projection, Predicate<@Nullable Statistics> test) {
         RoaringBitmap rows = new RoaringBitmap();
         long first = 0;
         for (RowGroup group : metadata.getRow_groups()) {
@@ -88,7 +105,7 @@ final class FileBounds {
                     && projection.sources().stream()
                             .map(Projection.Source::leaf)
                             .filter(leaf -> FLOATING.contains(leaf.meaning().kind()))
-                            .anyMatch(leaf -> endsAtANumber(group.getColumns()
+                            .anyMatch(leaf -> test.test(group.getColumns()
                                     .get(leaf.index())
                                     .getMeta_data()
                                     .getStatistics()))) {
@@ -100,17 +117,21 @@ final class FileBounds {
     }
 
     private static boolean endsAtANumber(@Nullable Statistics statistics) {
-        byte[] max = statistics == null
-                ? null
-                : statistics.isSetMax_value() ? statistics.getMax_value() : statistics.getMax();
-        if (max == null) {
-            return false;
+        return statistics != null
+                && !Double.isNaN(
+                        numberIn(statistics.isSetMax_value() ? statistics.getMax_value() : statistics.getMax()));
+    }
+
+    /** NaN for no bound, and 0 for any half float. */
+    private static double numberIn(byte @Nullable [] bound) {
+        if (bound == null) {
+            return Double.NaN;
         }
-        ByteBuffer bound = ByteBuffer.wrap(max).order(ByteOrder.LITTLE_ENDIAN);
-        return switch (max.length) {
-            case Float.BYTES -> !Float.isNaN(bound.getFloat());
-            case Double.BYTES -> !Double.isNaN(bound.getDouble());
-            default -> true;
+        ByteBuffer bytes = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        return switch (bound.length) {
+            case Float.BYTES -> bytes.getFloat();
+            case Double.BYTES -> bytes.getDouble();
+            default -> 0;
         };
     }
 

@@ -398,6 +398,30 @@ public final class ParquetFiles {
         return fromFooter(source, List.of(column), FileBounds::rowsBelowANumber);
     }
 
+    /** The rows for which Arrow takes the column's floating-point value from the statistics. */
+    public RoaringBitmap rowsWithEqualBounds(ParquetSource source, Column column) {
+        return fromFooter(source, List.of(column), FileBounds::rowsWithEqualBounds);
+    }
+
+    /** By its writer. */
+    public boolean mayHaveFalseBounds(ParquetSource source) {
+        return fromFooter(source, List.of(), (metadata, projection) -> ValueCheck.isByFastparquet(metadata));
+    }
+
+    /** It reads the column, if its footer leaves that open. */
+    public boolean hasFalseBounds(ParquetSource source, Column column) {
+        StoredFile file = stored(source);
+        Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
+        return inTurn(HeapAccount.CHECKED_FOOTERS, source.footerLength(), () -> {
+            FileMetaData metadata = trailer.decode();
+            Footer footer = Footer.of(trailer, metadata);
+            ValueCheck check =
+                    new ValueCheck(file, footer, metadata, scheduler, ValueCheck.Reach.DOUBTFUL_TO_OTHERS, false);
+            check.run(new Projection(source.location(), footer, source.binding(), List.of(column)).sources());
+            return check.foundFalseBounds();
+        });
+    }
+
     /** Whether some Iceberg reader would misread an inspected file, and would not in a copy by our writer. */
     public boolean misleadsOthers(ParquetSource source) {
         if (source.binding().quirk() != null || source.binding().displaced()) {

@@ -93,7 +93,7 @@ final class ValueCheck {
         this.scheduler = scheduler;
         this.reach = reach;
         this.footer = footer;
-        this.byFastparquet = String.valueOf(metadata.getCreated_by()).startsWith("fastparquet");
+        this.byFastparquet = isByFastparquet(metadata);
         this.groups = metadata.getRow_groups().stream()
                 .filter(group -> group.getNum_rows() > 0)
                 .toList();
@@ -111,6 +111,14 @@ final class ValueCheck {
         } catch (DamagedObjectException unfit) {
             return null;
         }
+    }
+
+    static boolean isByFastparquet(FileMetaData metadata) {
+        return String.valueOf(metadata.getCreated_by()).startsWith("fastparquet");
+    }
+
+    boolean foundFalseBounds() {
+        return !falselyBounded.isEmpty();
     }
 
     BitSet leavesWithNoNulls() {

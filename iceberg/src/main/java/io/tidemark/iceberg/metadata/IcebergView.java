@@ -80,7 +80,8 @@ public final class IcebergView {
     }
 
     public DeleteFile deleteFile(org.apache.iceberg.DataFile data, String path, long size, long rows) {
-        // Older readers tie a delete file to its data file by these bounds alone.
+        // Older readers tie a delete file to its data file by these bounds alone. PyIceberg cannot list an entry with
+        // no sizes.
         var pathField = MetadataColumns.DELETE_FILE_PATH;
         Map<Integer, ByteBuffer> bounds =
                 Map.of(pathField.fieldId(), Conversions.toByteBuffer(pathField.type(), data.location()));
@@ -90,7 +91,7 @@ public final class IcebergView {
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(data.partition())
                 .withFileSizeInBytes(size)
-                .withMetrics(new Metrics(rows, null, null, null, null, bounds, bounds))
+                .withMetrics(new Metrics(rows, Map.of(), null, null, null, bounds, bounds))
                 .withReferencedDataFile(data.location())
                 .build();
     }

@@ -208,13 +208,9 @@ public final class MetadataFolder {
 
     /** A name decides its store. Its first word and its ending say what it is, so they stay. */
     private String inAStoreInUse(String name) {
-        String chosen = name;
-        for (int salt = 1; store.health().standingOf(folder + chosen) != Standing.IN_USE; salt++) {
-            chosen = new StringBuilder(name)
-                    .insert(name.indexOf('-') + 1, salt + "_")
-                    .toString();
-        }
-        return chosen;
+        return store.health()
+                .inAStoreInUse(folder + name, folder.length() + name.indexOf('-') + 1)
+                .substring(folder.length());
     }
 
     private long ensure(String name, Supplier<byte[]> content) {

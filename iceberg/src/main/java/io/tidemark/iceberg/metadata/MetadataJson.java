@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -121,8 +122,12 @@ public final class MetadataJson {
         putLog(json, logged);
     }
 
-    /** Makes a read as of a time in the span fail, since the log then names a snapshot that does not exist. */
-    public static void hide(ObjectNode json, long fromMillis, long toMillis) {
+    /**
+     * Makes a read as of a time in the span fail, since the log then names a snapshot that does not exist.
+     *
+     * @param missingList for a client that may go by the snapshots' own times, a manifest list that does not exist
+     */
+    public static void hide(ObjectNode json, long fromMillis, long toMillis, @Nullable String missingList) {
         TreeMap<Long, Long> logged = new TreeMap<>();
         json.path("snapshot-log")
                 .forEach(entry -> logged.put(
@@ -130,6 +135,12 @@ public final class MetadataJson {
                         entry.path("snapshot-id").asLong()));
         Map.Entry<Long, Long> before = logged.lowerEntry(fromMillis);
         if (before != null) {
+            if (missingList != null) {
+                repeat(json, before.getValue(), fromMillis).put("manifest-list", missingList);
+                if (!logged.containsKey(toMillis)) {
+                    repeat(json, before.getValue(), toMillis);
+                }
+            }
             logged.put(fromMillis, Long.MAX_VALUE);
             logged.putIfAbsent(toMillis, before.getValue());
             putLog(json, logged);
@@ -137,6 +148,20 @@ public final class MetadataJson {
                     "last-updated-ms",
                     Math.max(toMillis, json.path("last-updated-ms").asLong()));
         }
+    }
+
+    /** Lists a snapshot once more, at a later time. It is nobody's parent, so no incremental read meets it. */
+    private static ObjectNode repeat(ObjectNode json, long id, long timeMillis) {
+        ObjectNode again = json.path("snapshots")
+                .valueStream()
+                .filter(snapshot -> snapshot.path("snapshot-id").asLong() == id)
+                .findFirst()
+                .orElseThrow()
+                .deepCopy();
+        again.put("snapshot-id", id ^ timeMillis).put("parent-snapshot-id", id).put("timestamp-ms", timeMillis);
+        again.putObject("summary").put("operation", DataOperations.REPLACE).put(BARRIER, "true");
+        json.withArray("snapshots").insert(0, again);
+        return again;
     }
 
     private static void putLog(ObjectNode json, Map<Long, Long> logged) {

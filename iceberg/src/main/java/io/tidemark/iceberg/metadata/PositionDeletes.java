@@ -3,6 +3,7 @@ package io.tidemark.iceberg.metadata;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.parquet.ParquetFiles;
+import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.ObjectInfo;
@@ -67,10 +68,12 @@ public final class PositionDeletes {
 
     /** The data files that one of Tidemark's own delete files names. */
     static Set<String> pathsIn(ParquetFiles parquet, ObjectInfo file) {
+        return pathsIn(parquet, parquet.inspectOwn(file.location(), file.size()));
+    }
+
+    public static Set<String> pathsIn(ParquetFiles parquet, ParquetSource file) {
         Set<String> paths = new HashSet<>();
-        parquet.open(parquet.inspectOwn(file.location(), file.size()))
-                .rows(COLUMNS.subList(0, 1))
-                .forEachRemaining(row -> paths.add((String) row[0]));
+        parquet.open(file).rows(COLUMNS.subList(0, 1)).forEachRemaining(row -> paths.add((String) row[0]));
         return paths;
     }
 

@@ -54,6 +54,11 @@ public record Audience(Manifests manifests, History history, Dialect dialect) {
         }
     }
 
+    /** Iceberg Java and PyIceberg travel in time by the snapshot log. */
+    boolean mayIgnoreTheLog() {
+        return !equals(EXPORT) && (dialect == Dialect.UNKNOWN || dialect == Dialect.PLAIN);
+    }
+
     boolean readsIncrementally() {
         return history != History.NOT_READ;
     }

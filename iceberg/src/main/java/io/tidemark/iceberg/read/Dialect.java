@@ -30,6 +30,8 @@ public enum Dialect {
     UNKNOWN,
     /** It said that it reads any valid table rightly. */
     PLAIN,
+    /** PyIceberg said that, perhaps for another reader around it. It is refused nothing, but gets copies where they are affordable. */
+    PLAIN_PYICEBERG,
     /** Skips row groups by rules of its own, and one of its readers knows no name mapping. */
     JAVA,
     /** A release with all the faults that any has had. Each wants dates and times as numbers, against the protocol. */
@@ -50,7 +52,7 @@ public enum Dialect {
         return isPython() || this == UNKNOWN;
     }
 
-    boolean mayBeJava() {
+    public boolean mayBeJava() {
         return this == JAVA || this == UNKNOWN;
     }
 
@@ -142,7 +144,8 @@ public enum Dialect {
      * from 0. It skips nothing for a column inside a transform.
      */
     JsonNode residual(ClientSchemas schemas, JsonNode filter) {
-        return this == JAVA ? PlanRequest.wrapping(filter, name -> unsafeToSkipBy(schemas, name)) : filter;
+        JsonNode meant = mayBeJava() ? new FloatComparisons(schemas).mendedIn(filter) : filter;
+        return this == JAVA ? PlanRequest.wrapping(meant, name -> unsafeToSkipBy(schemas, name)) : meant;
     }
 
     /** Arrow takes a row group with the bounds -0 and 0 for one of only -0, and tells the two apart in a list. */

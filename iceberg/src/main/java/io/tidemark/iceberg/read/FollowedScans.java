@@ -16,15 +16,18 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
@@ -64,8 +67,8 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     /** @param copied it is one of the files of matching rows, which another request would not find again */
     record Planned(DataFile file, List<DeleteFile> deletes, boolean copied) {}
 
-    /** @param stop reads data, so it is asked only for tasks that are sent */
-    private record Tasks(List<Planned> tasks, Supplier<FlinkStop> stop) {}
+    /** The functions read data, so they are asked only for tasks that are sent. */
+    private record Tasks(List<Planned> tasks, UnaryOperator<List<Planned>> mended, Supplier<FlinkStop> stop) {}
 
     @Override
     public int pageFiles() {
@@ -168,7 +171,7 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                         .toList());
         Map<DeleteFile, DeleteFile> bare = new IdentityHashMap<>();
         return new Page(
-                found.tasks.stream()
+                found.mended.apply(found.tasks).stream()
                         .map(task -> new Task(
                                 task.file(),
                                 task.deletes().stream()
@@ -236,9 +239,11 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                 caseSensitive,
                 planning.dialect(),
                 hiddenFrom(request, List.of()).hasAll());
-        Expression certain = meant.certain(filter);
+        SourceStatistics statistics = new SourceStatistics(
+                planning, sources, state, metadata, namesIn(request), new PlanRequest(request).filter());
+        Expression certain = meant.certain(statistics.filter());
         // The indexes get negations as they were sent, and narrow nothing by them: NOT (x > 5) may hold for NaN.
-        IndexedSnapshot indexed = isBoundAsNow() && !new PlanRequest(request).wantsDeadRows(scan.schema())
+        IndexedSnapshot indexed = isBoundAsNow(state) && !new PlanRequest(request).wantsDeadRows(scan.schema())
                 ? IndexedSnapshot.of(
                                 planning,
                                 sources,
@@ -262,15 +267,32 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
         Predicate<Planned> mayMatch = task -> inShare.test(task.file().location())
                 && inPartition.test(task.file())
                 && (indexed == null || indexed.mayMatch(task.file()));
-        BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read(
+        Expression pruning = Json.read("plan request", () -> meant.forPruning(certain));
+        Set<String> unbounded = Json.read(
                 "plan request",
-                () -> ofSource(
+                () -> statistics.falselyBounded(() -> new SourceManifests(
+                        planning.context(), state, metadata, overwritten.io(), narrow.filter(pruning))));
+        Predicate<Planned> isUnbounded = task -> unbounded.contains(task.file().location());
+        BiFunction<Expression, Integer, List<Planned>> alsoMatching = (more, most) -> Json.read("plan request", () -> {
+            List<Planned> found = new ArrayList<>(ofSource(
+                    overwritten.io(),
+                    request,
+                    narrow,
+                    Expressions.and(pruning, more),
+                    isUnbounded.negate().and(mayMatch),
+                    most));
+            if (!unbounded.isEmpty()) {
+                Predicate<DataFile> byPartition = meant.byPartitionAlone(certain);
+                found.addAll(ofSource(
                         overwritten.io(),
                         request,
                         narrow,
-                        Expressions.and(meant.forPruning(certain), more),
-                        mayMatch,
+                        Expressions.alwaysTrue(),
+                        isUnbounded.and(mayMatch).and(task -> byPartition.test(task.file())),
                         most));
+            }
+            return found;
+        });
         List<Planned> tasks = withRoom(request, narrow, most -> alsoMatching.apply(Expressions.alwaysTrue(), most));
         overwritten.refuse(scan.snapshot(), tasks.stream().map(Planned::file).toList());
         SourceZeros zeros = new SourceZeros(
@@ -289,12 +311,16 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
                         copies.stream()
                                 .map(copy -> new Planned(copy.file(), List.of(), true))
                                 .toList(),
+                        UnaryOperator.identity(),
                         () -> zeros.checkCopies(copies));
             }
             indexed.dropDeadMatches();
         }
+        SourceTasks mender = new SourceTasks(planning, server, sources.io(state), state, metadata);
         return new Tasks(
                 tasks.stream().filter(mayMatch).toList(),
+                page -> mender.forPython(
+                        mender.withCopiesOf(unbounded, page, new PlanRequest(request), this::isBoundAsNow), statistics),
                 () -> zeros.checkFiles(more -> alsoMatching.apply(more, Integer.MAX_VALUE)));
     }
 
@@ -325,8 +351,8 @@ record FollowedScans(Planning planning, Server server, IcebergSources sources, T
     }
 
     /** After a change of the name mapping, the indexes hold other values until the table has caught up. */
-    private boolean isBoundAsNow() {
-        Following following = Objects.requireNonNull(state.following());
+    private boolean isBoundAsNow(TableState table) {
+        Following following = Objects.requireNonNull(table.following());
         try {
             return following.position() instanceof SourceSnapshot position
                     && (position.id() == SourceSnapshot.NO_ID

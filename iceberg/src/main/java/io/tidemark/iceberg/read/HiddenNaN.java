@@ -3,6 +3,7 @@ package io.tidemark.iceberg.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.format.parquet.ParquetSource;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A NaN that a file's statistics hide misleads only a filter on its column, so an appended file is refused for no other read. The same holds for false bounds. */
 final class HiddenNaN {
@@ -11,7 +12,11 @@ final class HiddenNaN {
     /** A file has this quirk only if it has no other, and it quotes each such column. */
     static boolean misleadsOnlyFilters(ParquetSource file, String quirk) {
         return quirk.startsWith("the statistics of '")
-                && (quirk.endsWith("' leave values out") || (!file.outsideStore() && quirk.endsWith("' hide a NaN")));
+                && (isOfFalseBounds(quirk) || (!file.outsideStore() && quirk.endsWith("' hide a NaN")));
+    }
+
+    static boolean isOfFalseBounds(@Nullable String quirk) {
+        return quirk != null && quirk.endsWith("' leave values out");
     }
 
     static boolean misleads(JsonNode filter, String quirk) {

@@ -1,10 +1,12 @@
 package io.tidemark.iceberg.read;
 
+import static io.tidemark.iceberg.read.PlanRequest.join;
+import static io.tidemark.iceberg.read.PlanRequest.test;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.iceberg.metadata.Json;
-import java.util.List;
 import java.util.Set;
 import org.apache.iceberg.types.Type.TypeID;
 
@@ -13,23 +15,7 @@ record InfiniteLiterals(ClientSchemas schemas) {
     private static final Set<String> SPELLINGS = Set.of("Infinity", "-Infinity");
 
     JsonNode replacedIn(JsonNode filter) {
-        return replacedIn(filter, false);
-    }
-
-    private JsonNode replacedIn(JsonNode filter, boolean negated) {
-        if (!(filter instanceof ObjectNode parent)) {
-            return filter;
-        }
-        if (filter.has("term")) {
-            return inPredicate(parent, negated);
-        }
-        ObjectNode copy = Json.object().setAll(parent);
-        for (String part : List.of("left", "right", "child")) {
-            if (parent.has(part)) {
-                copy.set(part, replacedIn(parent.get(part), negated != part.equals("child")));
-            }
-        }
-        return copy;
+        return PlanRequest.rewritten(filter, false, this::inPredicate);
     }
 
     private JsonNode inPredicate(ObjectNode predicate, boolean negated) {
@@ -94,13 +80,5 @@ record InfiniteLiterals(ClientSchemas schemas) {
 
     private static boolean isInfinite(JsonNode literal) {
         return SPELLINGS.contains(literal.asText());
-    }
-
-    private static ObjectNode test(String type, String name) {
-        return Json.object().put("type", type).put("term", name);
-    }
-
-    private static JsonNode join(String type, JsonNode left, JsonNode right) {
-        return Json.object().put("type", type).<ObjectNode>set("left", left).set("right", right);
     }
 }

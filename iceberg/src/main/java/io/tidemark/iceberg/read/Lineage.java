@@ -39,10 +39,14 @@ final class Lineage {
     /** Tells the id of an overwrite's mark, or of a compaction's resting place, from that of its barrier. */
     private static final long MARK_BIT = 1L << 61;
 
+    /** Each adds about 300 bytes to a load. */
+    private static final int MOST_UNLISTED_COMMITS = 1_000;
+
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
     private final boolean restingPlaces;
+    private final boolean changelogs;
     private final Function<Snapshot, ManifestLists> listsOf;
     private final List<Listed> chain = new ArrayList<>();
     private final SnapshotTimes times = new SnapshotTimes();
@@ -54,6 +58,7 @@ final class Lineage {
         this.state = state;
         this.folder = folder;
         this.barriers = audience.readsIncrementally();
+        this.changelogs = barriers && audience.dialect().mayBeJava() && audience.history() != Audience.History.REFUSED;
         this.restingPlaces = audience.history() == Audience.History.LONG && audience.readsAddedFiles(state);
     }
 
@@ -68,6 +73,7 @@ final class Lineage {
         boolean afterGap = cut && !begun;
         begun = true;
         if (afterGap) {
+            addUnlistedBefore(snapshot);
             addWritersBefore(snapshot, parentMillis);
         }
         if (DataOperations.OVERWRITE.equals(summary.get(OPERATION))) {
@@ -112,6 +118,20 @@ final class Lineage {
     /** Whether the snapshot adds rows and does nothing else. */
     static boolean isAppend(TableState state, Snapshot snapshot) {
         return DataOperations.APPEND.equals(summaryOf(state, snapshot).get(OPERATION));
+    }
+
+    /**
+     * Spark's changelog is empty if no snapshot is as old as its end, or if none lies between its start and its end. So
+     * each commit needs a barrier at its own time.
+     */
+    private void addUnlistedBefore(Snapshot oldest) {
+        state.snapshots().headMap(oldest.instant(), false).descendingMap().values().stream()
+                .filter(earlier -> !earlier.compaction())
+                .limit(changelogs ? MOST_UNLISTED_COMMITS : 0)
+                .map(earlier -> SnapshotIds.served(state, earlier))
+                .toList()
+                .reversed()
+                .forEach(earlier -> addBarrierBefore(earlier, earlier.timeMillis(), UNLISTED));
     }
 
     /**

@@ -2,6 +2,7 @@ package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.CacheKey;
+import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.Column;
@@ -37,6 +38,18 @@ record OldHandles(Storage context, TableState state) {
                         context.store(), context.cache(), state.paths().iceberg(), new IcebergView(schema, Map.of()))
                 .emptyFile(name, List.of(new Column(NO_FIELD_ID, name, Type.Primitive.LONG, false)));
         return Optional.of(file);
+    }
+
+    /** Polars knows no name mapping, and so passes that file. Only a column that it names can give its handle away. */
+    void refuseOtherColumns(Dialect dialect, JsonNode request, ClientSchemas schemas) {
+        new PlanRequest(request)
+                .names()
+                .filter(name ->
+                        dialect.isPython() && schemas.meaningsOf(name).findAny().isEmpty() && hadForerunner())
+                .forEach(name -> {
+                    throw ErrorCode.INVALID.error("Cannot plan a scan of table '" + state.name()
+                            + "': it has no column '" + name + "' since it was made again. Load it again.");
+                });
     }
 
     private boolean hadForerunner() {

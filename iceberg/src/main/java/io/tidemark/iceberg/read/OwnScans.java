@@ -104,8 +104,13 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         }
         List<DataFile> files = plan.files();
         SnapshotFiles ofSnapshot = new SnapshotFiles(planning.context(), table, snapshot, planning.dialect(), Set.of());
-        ofSnapshot.refuseMisledFilter(files, request.filter());
-        Set<Long> copied = toCopy(ofSnapshot.asInspectedToday(files), request);
+        List<DataFile> misleading = ofSnapshot.misleading(files, request.filter());
+        List<DataFile> inspected = ofSnapshot.asInspectedToday(files).toList();
+        Set<Long> copied = Stream.of(
+                        misleading, toCopy(inspected.stream(), request), perhapsTakenByPosition(inspected, request))
+                .flatMap(List::stream)
+                .map(DataFile::id)
+                .collect(Collectors.toSet());
         FlinkStop stop = zeros.checkFiles(table, table.lastInstantOf(snapshot), files);
         return new Files(this, snapshot, files, copied, request.filter(), stop);
     }
@@ -124,8 +129,16 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
         return new Task(table.iceberg().dataFile(path, copy.size(), copy.rows(), Map.of()), List.of(), filter);
     }
 
-    /** The ids of the files that the client would misread. Throws if they are too many to copy. */
-    private Set<Long> toCopy(Stream<DataFile> files, PlanRequest request) {
+    /** Iceberg's generic reader asks just as Spark does if it is told to ignore letter case, so none of them is refused for these. */
+    private List<DataFile> perhapsTakenByPosition(List<DataFile> files, PlanRequest request) {
+        return planning.dialect().mayBeJava() && planning.rowFiles() != null && !request.usesMetadataColumns()
+                ? Substitutes.ifAffordable(
+                        files.stream().filter(file -> file.source().binding().displaced()))
+                : List.of();
+    }
+
+    /** The files that the client would misread. Throws if they are too many to copy. */
+    private List<DataFile> toCopy(Stream<DataFile> files, PlanRequest request) {
         Map<Binding, Optional<String>> objections = new LinkedHashMap<>();
         List<DataFile> copied = Substitutes.ifAffordable(files.filter(file -> objections
                 .computeIfAbsent(
@@ -137,7 +150,7 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                 throw ErrorCode.INVALID.error(objection);
             });
         }
-        return copied.stream().map(DataFile::id).collect(Collectors.toSet());
+        return copied;
     }
 
     @Override

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.format.schema.Column;
 import io.tidemark.iceberg.metadata.Json;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
@@ -34,8 +36,17 @@ record PlanRequest(JsonNode json) {
     boolean uses(String column) {
         String start = column + ".";
         return selects(column)
-                || Stream.concat(json.path("select").valueStream().map(JsonNode::asText), namesIn(json.path("filter")))
-                        .anyMatch(name -> (name + ".").regionMatches(true, 0, start, 0, start.length()));
+                || names().anyMatch(name -> (name + ".").regionMatches(true, 0, start, 0, start.length()));
+    }
+
+    /** Those that it selects or tests. */
+    Stream<String> names() {
+        return Stream.concat(json.path("select").valueStream().map(JsonNode::asText), namesIn(json.path("filter")))
+                .filter(name -> !name.equals("*"));
+    }
+
+    boolean usesMetadataColumns() {
+        return names().anyMatch(MetadataColumns::isMetadataColumn);
     }
 
     /** For a metadata column, which no wildcard selects. */
@@ -100,5 +111,30 @@ record PlanRequest(JsonNode json) {
             }
         }
         return filter;
+    }
+
+    /** The function gets each predicate, and whether it is negated. */
+    static JsonNode rewritten(JsonNode filter, boolean negated, BiFunction<ObjectNode, Boolean, JsonNode> predicates) {
+        if (!(filter instanceof ObjectNode parent)) {
+            return filter;
+        }
+        if (filter.has("term")) {
+            return predicates.apply(parent, negated);
+        }
+        ObjectNode copy = Json.object().setAll(parent);
+        for (String part : List.of("left", "right", "child")) {
+            if (parent.has(part)) {
+                copy.set(part, rewritten(parent.get(part), negated != part.equals("child"), predicates));
+            }
+        }
+        return copy;
+    }
+
+    static ObjectNode test(String type, String name) {
+        return Json.object().put("type", type).put("term", name);
+    }
+
+    static JsonNode join(String type, JsonNode left, JsonNode right) {
+        return Json.object().put("type", type).<ObjectNode>set("left", left).set("right", right);
     }
 }

@@ -45,12 +45,14 @@ public final class ScanPlanner {
         if (INCREMENTAL.stream().anyMatch(request::hasNonNull)) {
             throw ErrorCode.INVALID.error("Cannot plan an incremental scan on the server. Read it from the manifests.");
         }
+        OldHandles oldHandles = new OldHandles(planning.context(), table.state());
+        oldHandles.refuseOtherColumns(dialect, sent, table.namesIn(sent));
         ObjectNode reply = Json.object()
                 .put("status", "completed")
                 .put("plan-id", planning.context().scheduler().uniqueName())
                 .setAll(pageOrTokens(table, table.plan(request), request));
         table.uuidFor(dialect)
-                .flatMap(uuid -> new OldHandles(planning.context(), table.state()).stopFor(dialect, request, uuid))
+                .flatMap(uuid -> oldHandles.stopFor(dialect, request, uuid))
                 .ifPresent(stop -> reply.withArray("file-scan-tasks")
                         .insertObject(0)
                         // A count opens a file only if its task has a filter.

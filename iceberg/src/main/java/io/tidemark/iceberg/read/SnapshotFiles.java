@@ -131,15 +131,20 @@ final class SnapshotFiles {
                 .toList();
     }
 
-    /** For all the files of a plan, before its first page. */
-    void refuseMisledFilter(List<DataFile> files, JsonNode filter) {
-        if (filter.findValue("term") != null) {
-            quirksOf(files.stream()).forEach((source, quirk) -> {
-                if (HiddenNaN.misleadsOnlyFilters(source, quirk) && HiddenNaN.misleads(filter, quirk)) {
-                    refuse(source, quirk);
-                }
-            });
+    /** For all the files of a plan, before its first page. Returns those that the filter needs copies of, and throws if it cannot have them. */
+    List<DataFile> misleading(List<DataFile> files, JsonNode filter) {
+        if (filter.findValue("term") == null) {
+            return List.of();
         }
+        Map<ParquetSource, String> quirks = quirksOf(files.stream());
+        quirks.entrySet()
+                .removeIf(file -> !HiddenNaN.misleadsOnlyFilters(file.getKey(), file.getValue())
+                        || !HiddenNaN.misleads(filter, file.getValue()));
+        List<DataFile> toCopy = Substitutes.ifAffordable(
+                files.stream().filter(file -> HiddenNaN.isOfFalseBounds(quirks.get(file.source()))));
+        toCopy.forEach(file -> quirks.remove(file.source()));
+        quirks.forEach(SnapshotFiles::refuse);
+        return toCopy;
     }
 
     private static void refuse(ParquetSource source, String quirk) {

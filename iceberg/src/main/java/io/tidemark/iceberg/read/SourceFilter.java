@@ -49,6 +49,9 @@ record SourceFilter(
     private static final Set<Operation> EQUALITIES =
             Set.of(Operation.EQ, Operation.IN, Operation.NOT_EQ, Operation.NOT_IN);
 
+    private static final Set<Operation> MET_BY_NAN =
+            Set.of(Operation.GT, Operation.GT_EQ, Operation.NOT_EQ, Operation.NOT_IN);
+
     /** Whether Iceberg Java orders values of the type otherwise than the statistics of files, or than engines. */
     static boolean isMisjudged(Type type) {
         return type.typeId() == TypeID.UUID || isFloating(type);
@@ -83,9 +86,12 @@ record SourceFilter(
     Predicate<DataFile> ofPartitions(Expression certain) {
         Expression safe = forPruning(certain);
         Expression exact = rewrite(certain, this::forPartitions);
-        if (exact.toString().equals(safe.toString())) {
-            return _ -> true;
-        }
+        return exact.toString().equals(safe.toString()) ? _ -> true : byPartitionAlone(certain);
+    }
+
+    /** For files that Iceberg's planner has not tested. */
+    Predicate<DataFile> byPartitionAlone(Expression certain) {
+        Expression exact = rewrite(certain, this::forPartitions);
         Map<Integer, Evaluator> bySpec = new HashMap<>();
         return file -> bySpec.computeIfAbsent(file.specId(), id -> {
                     PartitionSpec spec =
@@ -171,9 +177,7 @@ record SourceFilter(
             case EQ, IN, LT_EQ, GT_EQ -> zero ? Expressions.or(predicate, Expressions.in(name, -0.0, 0.0)) : predicate;
             default -> predicate;
         };
-        return predicate.op() == Operation.GT || predicate.op() == Operation.GT_EQ
-                ? Expressions.or(widened, Expressions.isNaN(name))
-                : widened;
+        return MET_BY_NAN.contains(predicate.op()) ? Expressions.or(widened, Expressions.isNaN(name)) : widened;
     }
 
     private static Stream<Object> valuesOf(UnboundPredicate<?> predicate) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,6 +70,8 @@ record SourceManifests(Storage context, TableState follower, TableMetadata metad
     private record DoubtKey(TablePaths origin, long comparedAt, String path, boolean listedAsEmpty)
             implements CacheKey {}
 
+    private record WriterKey(TablePaths origin, long comparedAt, String path, int schemaId) implements CacheKey {}
+
     /** Far too many if a manifest does not say. */
     static long filesOf(Snapshot snapshot, FileIO io) {
         return snapshot.dataManifests(io).stream()
@@ -87,6 +90,42 @@ record SourceManifests(Storage context, TableState follower, TableMetadata metad
         return eachOf(scan.snapshot().dataManifests(io), this::cached)
                 .filter(mayMatch())
                 .map(file -> new Planned(withSize(file.copyWithoutStats()), List.of(), false));
+    }
+
+    /**
+     * The files whose writer is known to give false bounds, whatever theirs say. One writer's files are alike, so in a
+     * large table each manifest's first file speaks for the others.
+     */
+    Stream<DataFile> ofCarelessWriters(Predicate<DataFile> careless) {
+        boolean few = follower.files().live().files() <= Substitutes.MOST_JUDGED_FILES
+                && filesOf(scan.snapshot(), io) <= Substitutes.MOST_JUDGED_FILES;
+        return eachOf(
+                scan.snapshot().dataManifests(io),
+                manifest -> context.cache()
+                        .get(
+                                new WriterKey(
+                                        follower.paths(), comparedAt(), manifest.path(), metadata.currentSchemaId()),
+                                () -> few || !passing(manifest, 1, careless).isEmpty()
+                                        ? passing(manifest, Long.MAX_VALUE, careless)
+                                        : List.<DataFile>of(),
+                                files -> (long) BYTES_PER_FILE * files.size()));
+    }
+
+    private List<DataFile> passing(ManifestFile manifest, long first, Predicate<DataFile> test) {
+        try (ManifestReader<DataFile> entries = dataIn(manifest)) {
+            List<DataFile> files = StreamSupport.stream(entries.spliterator(), false)
+                    .limit(first)
+                    .map(DataFile::copyWithoutStats)
+                    .toList();
+            return context
+                    .scheduler()
+                    .map(files, PARALLEL_READS, file -> Optional.of(file).filter(test))
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Reads each manifest once. */

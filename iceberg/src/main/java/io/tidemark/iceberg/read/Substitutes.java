@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * table.
  */
 record Substitutes(Storage context, TableState state) {
+    /** A client waits for no more footers than these. */
+    static final int MOST_JUDGED_FILES = Audience.AFFORDABLE_FILES / 4;
+
     private static final int MOST_FILES = 256;
     private static final long MOST_BYTES = 64 << 20;
 
@@ -29,9 +32,13 @@ record Substitutes(Storage context, TableState state) {
         Dialect dialect = audience.dialect();
         // Other Java clients scan by a plan, or are engines with a reader of their own.
         boolean javaScans = dialect.mayBeJava() && audience.manifests() == Audience.Manifests.ALWAYS;
-        return Stream.concat(
-                        dialect.mayBePython() ? withValuesInPaths(dialect).stream() : Stream.empty(),
-                        javaScans ? misreadByJava().stream() : Stream.empty())
+        return Stream.<List<DataFile>>of(
+                        dialect.mayBePython() || dialect == Dialect.PLAIN_PYICEBERG
+                                ? withValuesInPaths(dialect)
+                                : List.of(),
+                        javaScans ? misreadByJava() : List.of(),
+                        dialect == Dialect.PLAIN ? List.of() : withFalseBounds())
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
@@ -49,9 +56,7 @@ record Substitutes(Storage context, TableState state) {
         return others.stream().anyMatch(file -> file.binding().displaced())
                 || (OddValues.canBeIn(state.schema())
                         && odd.anyPasses(
-                                others.stream()
-                                        .limit(Audience.AFFORDABLE_FILES / 4)
-                                        .toList(),
+                                others.stream().limit(MOST_JUDGED_FILES).toList(),
                                 odd.misleadingAmong(others, state.schema())));
     }
 
@@ -90,18 +95,29 @@ record Substitutes(Storage context, TableState state) {
     /** Appended files are judged apart, so that a growing table does not lose the copies of its imports. */
     private List<DataFile> misreadByJava() {
         boolean odd = OddValues.canBeIn(state.schema());
-        List<DataFile> suspects = Stream.of(true, false)
-                .flatMap(imported -> ifAffordable(state.files()
-                                .all()
-                                .filter(file -> OddValues.isForeign(file.source())
-                                        && file.source().outsideStore() == imported
-                                        && (odd || file.source().binding().displaced())))
-                        .stream())
+        return Stream.of(true, false)
+                .map(imported -> state.files()
+                        .all()
+                        .filter(file -> OddValues.isForeign(file.source())
+                                && file.source().outsideStore() == imported
+                                && (odd || file.source().binding().displaced()))
+                        .limit(MOST_JUDGED_FILES)
+                        .toList())
+                .flatMap(suspects -> ifAffordable(misreadByJavaAmong(suspects)).stream())
                 .toList();
+    }
+
+    private Stream<DataFile> misreadByJavaAmong(List<DataFile> suspects) {
         Set<ParquetSource> misleading = Set.copyOf(new OddValues(context)
                 .misleading(suspects.stream().map(DataFile::source).toList(), state.schema()));
         return suspects.stream()
-                .filter(file -> file.source().binding().displaced() || misleading.contains(file.source()))
-                .toList();
+                .filter(file -> file.source().binding().displaced() || misleading.contains(file.source()));
+    }
+
+    private List<DataFile> withFalseBounds() {
+        return ifAffordable(state.files()
+                .with(FileTrait.WITH_QUIRK)
+                .filter(file ->
+                        HiddenNaN.isOfFalseBounds(file.source().binding().quirk())));
     }
 }

@@ -148,7 +148,11 @@ public final class TableLoader {
         }
         long updated = snapshots.isEmpty() ? 0 : lineage.snapshots().getLast().timeMillis();
         ObjectNode metadata = metadata(DistinctKeys.headerForEngines(table.state()), updated, lineage.snapshots());
-        LostTime.in(table.state()).forEach(lost -> MetadataJson.hide(metadata, lost.fromMillis(), lost.toMillis()));
+        String lostList = audience.mayIgnoreTheLog()
+                ? folder.path("that-time-was-lost-when-the-table-was-restored-from-a-backup.avro")
+                : null;
+        LostTime.in(table.state())
+                .forEach(lost -> MetadataJson.hide(metadata, lost.fromMillis(), lost.toMillis(), lostList));
         // Clients notice a change by this location, and only those that read manifests ever open it.
         Function<JsonNode, String> place = json -> withManifests == 0
                 ? folder.path(MetadataFolder.metadataName(Json.bytes(json)))

@@ -93,7 +93,7 @@ enum ClientKind {
         return new Audience(
                 manifests,
                 dialect == Dialect.PYICEBERG_0_11 ? History.NOT_READ : history,
-                this == PLAIN ? Dialect.PLAIN : dialect);
+                this != PLAIN ? dialect : dialect.isPython() ? Dialect.PLAIN_PYICEBERG : Dialect.PLAIN);
     }
 
     static ClientKind ofWarehouse(String warehouse) {

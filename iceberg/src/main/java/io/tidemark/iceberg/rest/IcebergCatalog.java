@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
@@ -46,6 +47,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.ThreadPools;
@@ -59,6 +61,9 @@ public final class IcebergCatalog {
 
     /** Where the server mounts the catalog. */
     public static final String MOUNT = "/iceberg";
+
+    /** In the summary of a commit, or the report of a scan. */
+    private static final Pattern BY_SPARK = Pattern.compile("\"engine-name\"\\s*:\\s*\"spark\"|\"spark\\.app\\.id\"");
 
     private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
@@ -96,8 +101,12 @@ public final class IcebergCatalog {
             return Handle.in(Cookies.of(headers));
         }
 
-        SessionReads reads(Handle handle) {
-            return new SessionReads(Cookies.of(headers), handle);
+        SessionReads reads(Handle handle, Scheduler clock) {
+            SessionReads reads = new SessionReads(Cookies.of(headers), handle, clock.nowMillis());
+            if (BY_SPARK.matcher(new String(body, StandardCharsets.UTF_8)).find()) {
+                reads.noteSpark();
+            }
+            return reads;
         }
 
         /** Tells the client what it has now seen of the table. */
@@ -265,7 +274,8 @@ public final class IcebergCatalog {
             }
         }
         ClientKind client = Objects.requireNonNullElse(parsed.warehouse(), call.client);
-        return endpointOf(method, parsed)
+        Challenges challenges = new Challenges(Cookies.of(call.headers), call.caller);
+        Reply reply = endpointOf(method, parsed)
                 .map(routes::get)
                 .map(route -> inIcebergTerms(
                         route,
@@ -277,10 +287,11 @@ public final class IcebergCatalog {
                                 call.dialect,
                                 call.headers,
                                 call.body,
-                                challenges(call),
+                                challenges,
                                 call.memory,
                                 call.visitor)))
                 .orElseGet(() -> unsupported(method, path));
+        return reply.withCookies(challenges.spentCookies());
     }
 
     /** Clients know these two errors by their text. */
@@ -402,16 +413,16 @@ public final class IcebergCatalog {
                 Cookies.of(call.headers),
                 call.client == ClientKind.WRITER,
                 call.client.plansOnServer(),
-                ClientKind.deletesFilesAfter503(call.headers));
+                ClientKind.deletesFilesAfter503(call.headers),
+                context.scheduler().nowMillis());
         Optional<TableCommitter.Appended> appended;
         try {
             appended = committer(call).commit(call.table(), call.json(), sender);
         } catch (TidemarkException e) {
             // The client sends no repeat after this, and its next statement must not inherit the read.
             if (e.code() == ErrorCode.INVALID && call.handle().orElse(null) instanceof Handle handle) {
-                SessionReads reads = call.reads(handle);
-                reads.noteRefusal();
-                reads.noteOpening(handle.loadedAt());
+                SessionReads reads = call.reads(handle, context.scheduler());
+                reads.noteRefusal(handle.loadedAt());
                 return call.leaving(handle.withNoRead(), reads, Reply.error(e));
             }
             throw e;
@@ -431,10 +442,6 @@ public final class IcebergCatalog {
         TableState table = server.tableToDrop(call.table());
         server.dropTable(table, !Boolean.parseBoolean(call.query.get("purgeRequested")), call.caller);
         return Reply.NO_CONTENT.withCookie(Cookies.FIRST);
-    }
-
-    private Challenges challenges(Call call) {
-        return new Challenges(Cookies.of(call.headers), call.caller);
     }
 
     /** The change stands even if this fails, so the client must not be told that it was refused. */
@@ -470,8 +477,10 @@ public final class IcebergCatalog {
     private Reply marked(TableLoader.Loaded loaded, Call call, Occasion occasion, ClientKind client) {
         Handle anew = Handle.of(loaded.metadata());
         Optional<Handle> open = call.handle().filter(_ -> occasion == Occasion.REFRESH);
-        SessionReads reads = call.reads(anew);
-        int mark = reads.noteLoad(anew.loadedAt());
+        SessionReads reads = call.reads(anew, context.scheduler());
+        boolean scansUnseen =
+                !call.client.plansOnServer() && call.dialect.mayBeJava() && LoadMark.isServedFor(loaded.table());
+        int mark = scansUnseen ? reads.noteLoadToScan(anew.loadedAt()) : reads.noteLoad(anew.loadedAt());
         if (open.filter(handle -> handle.uuid().equals(anew.uuid())).isEmpty()) {
             reads.noteOpening(anew.loadedAt());
         }
@@ -526,11 +535,11 @@ public final class IcebergCatalog {
         }
     }
 
-    private static Reply afterRead(Call call, Supplier<Optional<Long>> scanned, Reply reply) {
+    private Reply afterRead(Call call, Supplier<Optional<Long>> scanned, Reply reply) {
         if (!(call.handle().orElse(null) instanceof Handle handle)) {
             return reply;
         }
-        SessionReads reads = call.reads(handle);
+        SessionReads reads = call.reads(handle, context.scheduler());
         reads.noteScan(scanned.get().orElse(handle.loadedAt()), handle.loadedAt());
         return call.leaving(handle.afterRead(), reads, reply);
     }

@@ -164,8 +164,12 @@ final class Append {
         if (!summary.ofStatement() || sender.onlyWrites() || (sender.offeredPlans() && summary.takesOfferedPlans())) {
             return Stream.empty();
         }
+        Optional<SessionReads> session = sender.readsOf(state);
+        // Spark loads the table again before its first attempt, and its other threads may have opened it since.
+        Optional<Long> marked =
+                session.filter(_ -> summary.takesOfferedPlans()).flatMap(reads -> reads.loadedFrom(markOf(files)));
         return Stream.concat(
-                sender.readsOf(state).flatMap(SessionReads::opened).stream(),
+                Stream.concat(session.flatMap(SessionReads::opened).stream(), marked.stream()),
                 Stream.of(asInput(() -> Json.read("manifest", () -> files.firstBaseOf(snapshots.getFirst())))));
     }
 
@@ -174,8 +178,11 @@ final class Append {
         if (!summary.ofStatement() || !LoadMark.isServedFor(state.header())) {
             return lastRead(state, sender);
         }
-        int mark = files.marks().stream().min(Integer::compare).orElse(Integer.MAX_VALUE);
-        return readsAfter(mark, state, sender).min(Long::compare).orElse(null);
+        return readsAfter(markOf(files), state, sender).min(Long::compare).orElse(null);
+    }
+
+    private static int markOf(ClientFiles files) {
+        return files.marks().stream().min(Integer::compare).orElse(Integer.MAX_VALUE);
     }
 
     /** The latest instant from which it may have checked later commits. */

@@ -6,13 +6,29 @@ import io.tidemark.engine.command.AlterTable;
 import io.tidemark.timeline.change.TableAltered;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tells an Iceberg client's drop or creation from a late copy of an earlier one, which has the same bytes. If its name has
  * had an earlier table, the request must return a cookie that names the present state. A late copy has nobody to do that.
  */
-public record Challenges(Cookies cookies, Caller caller) implements Caller {
+public final class Challenges implements Caller {
+    private final Cookies cookies;
+    private final Caller caller;
+    private final Set<String> answered = ConcurrentHashMap.newKeySet();
+
+    public Challenges(Cookies cookies, Caller caller) {
+        this.cookies = cookies;
+        this.caller = caller;
+    }
+
+    /** Ends those that the request has used. A client sends them for all tables of the namespace, so they would fill its headers. */
+    public List<String> spentCookies() {
+        return answered.stream().map(cookie -> cookie + "=; Max-Age=0").toList();
+    }
+
     /** Nothing was changed, and the request will pass when it comes again with the cookie. */
     public static final class Unconfirmed extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -79,5 +95,6 @@ public record Challenges(Cookies cookies, Caller caller) implements Caller {
                             + verb + "`. Nothing was changed.",
                     cookie + "=" + state + "; Max-Age=60");
         }
+        answered.add(cookie);
     }
 }

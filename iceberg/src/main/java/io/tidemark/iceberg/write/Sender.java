@@ -14,14 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param deletesAfter503 see {@link OwnCopies}
  */
 public record Sender(
-        Caller caller, Cookies cookies, boolean onlyWrites, boolean offeredPlans, boolean deletesAfter503) {
+        Caller caller,
+        Cookies cookies,
+        boolean onlyWrites,
+        boolean offeredPlans,
+        boolean deletesAfter503,
+        long arrivalMillis) {
     /** Without the table's cookie nothing shows whether it has read. A server before level 4 may have set none. */
     boolean hidesItsReads(TableState table) {
         return table.header().level() > FeatureLevel.LEAST && handleOf(table).isEmpty();
     }
 
     Optional<SessionReads> readsOf(TableState table) {
-        return handleOf(table).map(handle -> new SessionReads(cookies, handle));
+        return handleOf(table).map(handle -> new SessionReads(cookies, handle, arrivalMillis));
     }
 
     /** The instant of the read that came just before its commit. */

@@ -133,6 +133,8 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
                     + " warehouse=writers in a job that runs no MERGE.");
         }
         return ErrorCode.INVALID.error("Cannot commit the append: since this client read the table, another writer "
-                + what + ". Nothing was changed. Run the statement again.");
+                + what
+                + ". Nothing was changed. Run the statement again. One that restores rows by time travel passes a minute later, or at once"
+                + " if it reads the table `" + table.name() + "@INSTANT`.");
     }
 }

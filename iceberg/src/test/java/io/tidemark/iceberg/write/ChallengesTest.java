@@ -75,7 +75,7 @@ class ChallengesTest {
             Reply reply = sent.getLast().get();
             for (String cookie : keepsCookies ? reply.cookies() : List.<String>of()) {
                 String[] words = cookie.split("[=;]", 3);
-                cookies.put(words[0], words[1]);
+                cookies.compute(words[0], (_, _) -> cookie.contains("Max-Age=0") ? null : words[1]);
             }
             return reply.status();
         }
@@ -105,6 +105,17 @@ class ChallengesTest {
             deliverLateCopies();
             assertThat(server.tableNames()).isEmpty();
         }
+    }
+
+    @Test
+    void anAnsweredChallengeLeavesNoCookie() {
+        Client maker = new Client(true);
+        Client dropper = new Client(true);
+        for (int life = 0; life < 3; life++) {
+            assertThat(List.of(maker.create(), dropper.drop())).containsExactly(200, 204);
+        }
+        assertThat(maker.cookies).doesNotContainKey("tidemark-create-t");
+        assertThat(dropper.cookies).doesNotContainKey("tidemark-drop-t");
     }
 
     @Test
@@ -142,9 +153,9 @@ class ChallengesTest {
     @Test
     void anOlderCookieOfTheSameNameHidesNoAnswer() {
         Client client = new Client(true);
-        assertThat(List.of(client.create(), client.drop(), client.create(), client.drop()))
-                .containsExactly(200, 204, 200, 204);
-        String older = "tidemark-create-t=" + client.cookies.get("tidemark-create-t");
+        assertThat(List.of(client.create(), client.drop())).containsExactly(200, 204);
+        String older = createWith("").cookies().getFirst().replaceFirst(";.*", "");
+        assertThat(List.of(client.create(), client.drop())).containsExactly(200, 204);
         Reply challenge = createWith(older);
         assertThat(challenge.status()).isEqualTo(429);
         String answer = challenge.cookies().getFirst().replaceFirst(";.*", "");

@@ -104,4 +104,13 @@ public interface StoreHealth {
         return locations.stream()
                 .anyMatch(one -> declines(one) || (locations.contains(Twins.of(one)) && crowds(one, Twins.of(one))));
     }
+
+    /** A name decides its store. This puts a number into it at that place, if its own store is away or retired. */
+    default String inAStoreInUse(String location, int place) {
+        String chosen = location;
+        for (int salt = 1; standingOf(chosen) != Standing.IN_USE; salt++) {
+            chosen = new StringBuilder(location).insert(place, salt + "_").toString();
+        }
+        return chosen;
+    }
 }

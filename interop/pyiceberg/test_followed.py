@@ -1,0 +1,75 @@
+import math
+import os
+import pathlib
+
+import pandas
+import polars
+import pyarrow as pa
+from cluster import TableTest, call, rows_of
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.exceptions import BadRequestError
+from pyiceberg.table import Table
+
+
+class FollowedTest(TableTest):
+    """Statistics by which these clients would pass over rows."""
+
+    def source(self, schema: pa.Schema, **properties: str) -> Table:
+        lake = SqlCatalog("lake", uri="sqlite:///" + os.environ["SOURCES"], warehouse="file://" + os.environ["LAKE"])
+        lake.create_namespace_if_not_exists("db")
+        return lake.create_table(f"db.{self.name}", schema, properties=properties)
+
+    def follow(self) -> None:
+        call("POST", "/v1/follows", {"table": self.name, "catalog": "lake", "source": f"db.{self.name}"})
+
+    def ids(self, condition: str, **options: str) -> list[int]:
+        return sorted(row["id"] for row in rows_of(self.load(**options).scan(condition)))
+
+    def test_row_groups_of_one_value_hide_no_nan_and_no_zero(self) -> None:
+        rows = pa.table({"id": [1, 2, 3, 4], "x": [1.0, math.nan, 0.0, 0.0]})
+        source = self.source(rows.schema, **{"write.parquet.row-group-limit": "2"})
+        source.append(rows)
+        source.append(pa.table({"id": [5, 6], "x": [1.0, math.nan]}))
+        self.follow()
+        for condition, ids in [
+            ("x IS NAN", [2, 6]),
+            ("x != 1.0", [2, 3, 4, 6]),
+            ("x NOT IN (1.0, 7.0)", [2, 3, 4, 6]),
+            ("NOT (x > 0.5)", [2, 3, 4, 6]),
+            ("x IN (0.0, 5.0)", [3, 4]),
+        ]:
+            with self.subTest(condition):
+                self.assertEqual(self.ids(condition), ids)
+                self.assertEqual(self.load().scan(condition).count(), len(ids))
+        self.assertEqual(self.load().to_polars().filter(polars.col("x").is_in([0.0, 5.0])).collect()["id"].to_list(), [3, 4])
+        self.assertEqual(self.ids("x = 1.0", warehouse="files"), [1, 5])
+        with self.assertRaisesRegex(BadRequestError, "statistics"):
+            self.ids("x IS NAN", warehouse="files")
+
+    def test_a_negated_bound_finds_a_nan_between_other_values(self) -> None:
+        rows = pa.table({"id": [1, 2, 3], "x": [1.0, math.nan, 2.0]})
+        self.source(rows.schema).append(rows)
+        self.follow()
+        for condition in ["NOT (x > 0.5)", "NOT (x <= 5.0)", "x IS NAN"]:
+            with self.subTest(condition):
+                self.assertEqual(self.ids(condition), [2])
+
+    def test_false_bounds_hide_no_row(self) -> None:
+        for followed in True, False:
+            with self.subTest(followed=followed):
+                self.setUp()
+                path = pathlib.Path(os.environ["LAKE"], self.name, "a.parquet")
+                path.parent.mkdir(parents=True)
+                codes = pandas.Categorical([5, 100, 7], categories=[5, 100, 7])
+                pandas.DataFrame({"id": [1, 2, 3], "code": codes}).to_parquet(path, engine="fastparquet", index=False, stats=True)
+                if followed:
+                    self.source(pa.schema({"id": pa.int64(), "code": pa.int64()})).add_files([path.as_uri()])
+                    self.follow()
+                else:
+                    call("POST", "/iceberg/imports", {"table": self.name, "source": str(path.parent), "format": "parquet"})
+                for indexed in False, True:
+                    if indexed:
+                        self.index("code")
+                    self.assertEqual(self.ids("code = 100"), [2])
+                    self.assertEqual(self.ids("code > 6"), [2, 3])
+                    self.assertEqual(self.load().to_polars().filter(polars.col("code") > 50).collect().rows(), [(2, 100)])

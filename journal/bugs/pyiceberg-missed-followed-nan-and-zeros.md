@@ -1,0 +1,13 @@
+# PyIceberg missed a followed table's NaN and zeros
+
+**Found by** an outside test of the manual's caveats (`caveats/17`, `iceberg/41`).
+
+**How it showed.** `x IS NAN`, `x != 1.0` and `x IN (0.0, 5.0)` missed rows of files that pyarrow had written. The new test also showed `NOT (x > 0.5)` missing a NaN between other values.
+
+**The cause.** Arrow takes all values of a row group to lie within its bounds, which leave NaN out. Our plan also turned a negated bound into one that no NaN meets, and so dropped the file.
+
+**The fix.** `SourceStatistics` works out which of these faults the filter can meet, and looks for them in the planned files: in the footer, and then in the row groups that it leaves in doubt. Such a file gets [the delete file that makes PyIceberg ignore statistics](pyiceberg-skipped-a-row-group-of-zeros.md). A client that may not reach our store is refused instead. No bound rules a file out for `!=`, `NOT IN` or a negated bound unless it is known to have no NaN.
+
+**The cost.** For such a filter each server reads each planned file's footer once, and for a negated bound often the column. The refusal also meets a few filters that would have been right, such as `x != 5` on a group of 1.0 and NaN.
+
+**The test** is `FollowedTest` in `interop/pyiceberg`.
