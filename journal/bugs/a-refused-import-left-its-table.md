@@ -2,6 +2,6 @@
 
 An outside test found it (`journey/19`). With one file or a request id, the command made the table first.
 
-**Fix.** Every single place is imported whole. Several places still leave the table, and the error says so.
+**Fix.** Every single place is imported whole. Several places at first still left the table. `/iceberg/imports` now takes a list as its `source`, so they also give the columns of all their files. A server of an earlier release refuses that list.
 
-**Test.** `UnclearInputTest.aFileThatWouldLoseAValueIsRefusedAtEveryEntrance`.
+**Test.** `UnclearInputTest.aFileThatWouldLoseAValueIsRefusedAtEveryEntrance` and `severalPlacesGiveAWholeTableOrNone`.

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.node.Node;
@@ -375,7 +376,13 @@ class ImportedValuesTest {
         }
         shell.ok("write written lake/laps/ms.parquet");
         shell.ok("import imported lake/laps/ms.parquet");
-        assertThat(upload("uploaded", "laps/ms").body()).contains("\"part\"");
+        String part = new ObjectMapper()
+                .readTree(upload("uploaded", "laps/ms").body())
+                .path("part")
+                .asText();
+        try (TidemarkClient client = connect()) {
+            client.table("uploaded").commit("first", List.of(part)).instantOrThrow();
+        }
 
         for (String command : List.of(
                 "write written",

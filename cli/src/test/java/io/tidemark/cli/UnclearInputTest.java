@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -542,6 +543,92 @@ class UnclearInputTest {
             Files.copy(row, file);
         }
         shell.fails(ExitCode.INVALID, "import " + table + " lake/" + table, "which is later");
+    }
+
+    @Test
+    void aMisspeltColumnOfValuesWidensNoLookup() throws IOException {
+        shell.ok("table create pairs id:long depot:string postcode:string");
+        shell.ok("write pairs - --format csv", "id,depot,postcode\n1,LHR,A1\n2,LHR,B2\n");
+        shell.ok("index create pairs depot,postcode --name place");
+        for (String csv : List.of("depot,postcod\nLHR,A1\n", "zip,id,depot\nA1,1,LHR\n", "postcode\nLHR\n")) {
+            shell.save("pairs.csv", csv);
+            shell.fails(ExitCode.INVALID, "lookup pairs place --values-from pairs.csv", "first line");
+        }
+        shell.save("pairs.csv", "id,depot,\n1,LHR,\n");
+        assertThat(shell.rows("lookup pairs place --values-from pairs.csv")).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            double    | string       | "x"
+            int       | date         | "2027-01-01"
+            string    | long         | 7
+            double    | list<long>   | [7]
+            list<int> | list<string> | ["x"]
+            """)
+    void aColumnWithNoValueFitsAnyType(String blank, String type, String value) throws Exception {
+        String table = "blank" + scratchTables++;
+        Path file = save(table + "/a", "id:long note:" + blank, "{\"id\": 1}");
+        save(table + "/b", "id:long note:" + type, "{\"id\": 2, \"note\": " + value + "}");
+        shell.ok("import " + table + " lake/" + table);
+        Files.copy(file, file.resolveSibling("c.parquet"));
+        shell.ok("import " + table + " lake/" + table);
+        shell.ok("write " + table + " " + file);
+        assertThat(upload(table, PARQUET, file.toString())).contains("\"part\"");
+        shell.ok("index create " + table + " " + (type.startsWith("list") ? "note[]" : "note") + " --name i");
+        shell.ok("index verify " + table + " i");
+        List<String> rows = shell.rows("scan " + table);
+        assertThat(rows).hasSize(4).startsWith("1,", "1,", "1,").doesNotContain("2,");
+        shell.ok("compact " + table + " --purge");
+        assertThat(shell.rows("scan " + table)).isEqualTo(rows);
+    }
+
+    @Test
+    void severalPlacesGiveAWholeTableOrNone() throws IOException {
+        save("places/a/1", "id:long", "{\"id\": 1}");
+        save("places/b", "id:string", "{\"id\": \"x\"}");
+        save("places/c", "id:long note:string", "{\"id\": 2, \"note\": \"late\"}");
+        shell.fails(ExitCode.INVALID, "import places lake/places/a lake/places/b.parquet", "b.parquet");
+        assertThat(site.client.tableNames()).doesNotContain("places");
+        shell.ok("import places lake/places/a lake/places/c.parquet");
+        assertThat(shell.rows("scan places")).containsExactly("1,", "2,late");
+    }
+
+    @Test
+    void aScanNamesAnyNumberOfColumns() {
+        List<String> names = IntStream.range(0, 400)
+                .mapToObj("depot_scan_count_%04d"::formatted)
+                .toList();
+        shell.ok("table create broad " + String.join(":long ", names) + ":long");
+        shell.ok("write broad - --format csv", names.getLast() + "\n7\n");
+        assertThat(shell.rows("scan broad --limit 5 --columns " + String.join(",", names.reversed())))
+                .containsExactly("7" + ",".repeat(399));
+    }
+
+    @Test
+    void onlyACommitFixesAUnit() throws Exception {
+        for (String unit : List.of("ms", "ns")) {
+            try (InputStream bytes =
+                    Objects.requireNonNull(getClass().getResourceAsStream("durations-" + unit + ".parquet"))) {
+                Files.copy(bytes, folder.resolve(unit + ".parquet"));
+            }
+        }
+        for (String route : List.of("direct", "no-direct")) {
+            String table = "unit" + scratchTables++;
+            String write = "write " + table + " --" + route;
+            shell.ok("table create " + table + " id:long took:long");
+            assertThat(upload(table, PARQUET, "ns.parquet")).contains("\"part\"");
+            assertThat(shell.run(write + " ns.parquet ms.parquet", "").err()).contains("nanoseconds", "milliseconds");
+            shell.ok(write + " ms.parquet");
+            assertThat(upload(table, PARQUET, "ns.parquet")).contains("nanoseconds", "milliseconds");
+        }
+    }
+
+    @Test
+    void aWholeNumberIsNotRoundedInAGuessedFloat() throws IOException {
+        shell.ok("import floats " + save("floats", "id:float", "{\"id\": 16777216}") + " --key id");
+        shell.save("floats.csv", "id\n16777217\n");
+        shell.fails(ExitCode.INVALID, "write floats floats.csv", "--declare id");
     }
 
     private static Path save(String name, String columns, String rows) throws IOException {

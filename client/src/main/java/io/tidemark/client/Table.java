@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /** A handle on a table, by name. */
 public final class Table {
+    /** With the other headers it must fit the 8 KiB that servers and proxies take. */
+    private static final int LONGEST_QUERY = 7000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Table.class);
 
     private final Servers servers;
@@ -291,7 +294,11 @@ public final class Table {
     }
 
     private Call scanCall(Read read) {
-        return Call.get(path + "/rows" + read.query()).asLengthy();
+        String query = read.query();
+        return (query.length() > LONGEST_QUERY
+                        ? Call.post(path + "/scan", read.json())
+                        : Call.get(path + "/rows" + query))
+                .asLengthy();
     }
 
     /** A part names its table, and a file does not. */

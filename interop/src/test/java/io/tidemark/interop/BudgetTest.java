@@ -336,7 +336,12 @@ class BudgetTest {
                 new Importer(node, server, policy)
                         .run(
                                 new ImportRequest(
-                                        "t", lake.resolve(place).toUri().toString(), false, Map.of(), null, false),
+                                        "t",
+                                        List.of(lake.resolve(place).toUri().toString()),
+                                        false,
+                                        Map.of(),
+                                        null,
+                                        false),
                                 Caller.PRESENT);
             case "follow" ->
                 new NewFollowers(node, server)

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -175,6 +176,30 @@ class TableAccessTest {
 
         mine.importFiles(parquet("shared/b.parquet")).ok();
         assertThat(mine.get("/rows").rows()).hasSize(1);
+    }
+
+    @Test
+    void norCanThoseOfADroppedTableWhoseRowsAreKept() throws Exception {
+        Path file = parquet("salaries/a.parquet");
+        root.createTable("salaries", "", "n int").importFiles(file).ok();
+        assertThat(root.undescribed("DELETE", CATALOG + "/tables/salaries", "").status())
+                .isEqualTo(204);
+
+        ana.createTable("depot_4", "", "n int").importFiles(file).fails(403, "forbidden");
+        assertThat(send("GET", "/v1/columns?file=" + file, "")).startsWith("403");
+    }
+
+    @Test
+    void tooManyHiddenTablesGiveARefusalThatNobodyRepeats() throws Exception {
+        String request = "/v1/columns?file=" + parquet("crowded/a.parquet");
+        List<Api> hidden = IntStream.range(0, 257)
+                .parallel()
+                .mapToObj(i -> root.createTable("crowd_" + i, "", "n int"))
+                .toList();
+        String reply = send("GET", request, "");
+        hidden.parallelStream().forEach(table -> table.delete("").ok());
+
+        assertThat(reply).startsWith("403").contains("256");
     }
 
     @Test

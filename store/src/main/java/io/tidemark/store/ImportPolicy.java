@@ -83,14 +83,14 @@ public final class ImportPolicy {
     }
 
     private static String asAProxyMaySee(String location) {
-        return Locations.isS3Uri(location) ? S3Address.withSingleSlashes(location) : location;
+        return Locations.isS3Uri(location) ? S3Address.withSingleSlashes(location.replace('\\', '/')) : location;
     }
 
     /** The spelling of a location that passed {@link #check}, but with its links left as they are. */
     public String asNamed(String uri) {
         String plain = Locations.withPlainScheme(uri);
         return Locations.isS3Uri(plain)
-                ? S3Address.parse(plain).location()
+                ? S3Address.ofForeign(plain).location()
                 : Locations.pathOf(plain).normalize().toUri().toString();
     }
 
@@ -125,7 +125,7 @@ public final class ImportPolicy {
 
     private static Optional<String> canonical(String uri) {
         if (Locations.isS3Uri(uri)) {
-            S3Address address = S3Address.parse(uri);
+            S3Address address = S3Address.ofForeign(uri);
             if (address.endpoint() != null) {
                 throw ErrorCode.INVALID.error("Invalid location '" + uri + "': leave out the endpoint");
             }

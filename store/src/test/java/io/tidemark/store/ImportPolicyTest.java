@@ -106,6 +106,10 @@ class ImportPolicyTest {
 
     @Test
     void takesS3KeysLetterForLetter() {
+        for (String key : List.of("s3://bucket/lake/depot=?/a?b=c", "s3://bucket/lake/depot=a\\b/c")) {
+            assertThat(policy.check(key)).isEqualTo(key);
+        }
+        assertFails(ErrorCode.INVALID, "'..'", () -> policy.check("s3://bucket/lake/..\\other/a"));
         assertThat(policy.check("s3://bucket/lake/t=1%3A2/a b")).isEqualTo("s3://bucket/lake/t=1%3A2/a b");
     }
 

@@ -69,6 +69,7 @@ public final class LookupCommand extends ReadingCommand {
         Match match = condition.match(
                 values,
                 terminal(),
+                table,
                 () -> index.status().columns(),
                 null,
                 new CsvOptions(

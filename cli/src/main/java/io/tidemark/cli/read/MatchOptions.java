@@ -4,7 +4,9 @@ import io.tidemark.cli.common.FileFormat;
 import io.tidemark.cli.common.Terminal;
 import io.tidemark.cli.common.Tuples;
 import io.tidemark.client.Match;
+import io.tidemark.client.Table;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.text.CsvOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,12 +47,13 @@ public final class MatchOptions {
     public Match match(
             List<String> values,
             Terminal terminal,
+            Table table,
             Supplier<List<String>> columnNames,
             @Nullable FileFormat format,
             CsvOptions options) {
         List<Match> given = new ArrayList<>();
         if (!values.isEmpty() || valuesFile != null) {
-            given.add(Match.in(allValues(values, terminal, columnNames, format, options)));
+            given.add(Match.in(allValues(values, terminal, table, columnNames, format, options)));
         }
         if (prefix != null) {
             given.add(Match.prefix(value(prefix, columnNames)));
@@ -71,13 +74,20 @@ public final class MatchOptions {
     private List<Object> allValues(
             List<String> values,
             Terminal terminal,
+            Table table,
             Supplier<List<String>> columnNames,
             @Nullable FileFormat format,
             CsvOptions options) {
         Function<String, Object> parse = text -> value(text, columnNames);
         List<Object> inFile = valuesFile == null
                 ? List.of()
-                : new ValuesFile(terminal.folder().resolve(valuesFile), format, options).values(columnNames, parse);
+                : new ValuesFile(terminal.folder().resolve(valuesFile), format, options)
+                        .values(
+                                columnNames,
+                                () -> table.info().columns().stream()
+                                        .map(ColumnDefinition::name)
+                                        .toList(),
+                                parse);
         return Stream.concat(values.stream().map(parse), inFile.stream()).toList();
     }
 

@@ -55,16 +55,22 @@ final class ValuesFile {
         }
     }
 
-    /** @param ofLine gives the value of a line that is no CSV */
-    List<Object> values(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
+    /**
+     * @param columnNames the index's
+     * @param tableColumns the names that the file may have beside a part of those
+     * @param ofLine gives the value of a line that is no CSV
+     */
+    List<Object> values(
+            Supplier<List<String>> columnNames, Supplier<List<String>> tableColumns, Function<String, Object> ofLine) {
         try {
-            return read(columnNames, ofLine);
+            return read(columnNames, tableColumns, ofLine);
         } catch (TidemarkException e) {
             throw e.code() == ErrorCode.INVALID ? e.code().error(path + ": " + e.getMessage(), e) : e;
         }
     }
 
-    private List<Object> read(Supplier<List<String>> columnNames, Function<String, Object> ofLine) {
+    private List<Object> read(
+            Supplier<List<String>> columnNames, Supplier<List<String>> tableColumns, Function<String, Object> ofLine) {
         if (isJson) {
             return new ValuesInJson(columnNames.get()).read(text);
         }
@@ -81,12 +87,14 @@ final class ValuesFile {
                     .map(column -> fieldOf(column, header))
                     .takeWhile(field -> field >= 0)
                     .toList();
-            if (!fields.isEmpty()
-                    && columns.stream().skip(fields.size()).anyMatch(column -> mayName(column, header, fields))) {
+            if (columns.stream().skip(Math.max(1, fields.size())).anyMatch(column -> mayName(column, header, fields))) {
                 throw ErrorCode.INVALID.error("Its first line names later columns of the index, but not '"
                         + columns.get(fields.size()) + "'");
             }
             if (!fields.isEmpty()) {
+                if (fields.size() < columns.size() && fields.size() < header.size()) {
+                    requireKnownNames(header, fields, tableColumns.get(), columns.get(fields.size()));
+                }
                 return columns.size() > 1
                                 && header.size() == 1
                                 && lines.getLast().startsWith("[")
@@ -111,6 +119,18 @@ final class ValuesFile {
         // A list is no CSV, so nothing has put a guard there unless the user says so.
         boolean literal = !namedCsv && apostrophes == Apostrophes.AUTO;
         return literal ? lines.stream().map(ofLine).toList() : plain(lines, ofLine);
+    }
+
+    /** Any other name may be meant for the index's next column, and passing it over would give too many rows. */
+    private static void requireKnownNames(List<String> header, List<Integer> used, List<String> known, String next) {
+        for (int field = 0; field < header.size(); field++) {
+            String name = header.get(field);
+            if (!used.contains(field) && !name.isEmpty() && known.stream().noneMatch(name::equalsIgnoreCase)) {
+                throw ErrorCode.INVALID.error(
+                        "Its first line has '" + name + "', which is no column of the table, and lacks the index's '"
+                                + next + "'. Correct that name, or remove its column.");
+            }
+        }
     }
 
     /** A term such as {@code upper(barcodes[])} may go by its path. */

@@ -66,7 +66,7 @@ public final class DeleteCommand extends UploadingCommand {
             super.run(client, table);
             return;
         }
-        Match match = condition.match(files, terminal(), () -> List.of(name), input.format(), input.csv());
+        Match match = condition.match(files, terminal(), table, () -> List.of(name), input.format(), input.csv());
         long before = hasRequestId() ? table.info().instant() : 0;
         CommitOutcome.Done done = commit(requestId -> table.deleteWhere(requestId, name, match));
         long instant = done.instant();

@@ -11,13 +11,11 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.store.Locations;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,7 +33,6 @@ import picocli.CommandLine.Parameters;
             "  tidemark import parcels s3://lake/db/parcels/metadata/00042-5f3c.metadata.json"
         })
 public final class ImportCommand extends CommittingCommand {
-    private static final Pattern PARTITION_FOLDER = Pattern.compile("/[^/=]+=[^/]*/");
 
     @Parameters(
             index = "1..*",
@@ -84,9 +81,9 @@ public final class ImportCommand extends CommittingCommand {
         if (uris.stream().anyMatch(uri -> uri.contains(".metadata.json"))) {
             return commit(requestId -> importWhole(client, table, "iceberg", requestId));
         }
-        return create && needsAllFooters(uris)
+        return create
                 ? commit(requestId -> importWhole(client, table, "parquet", requestId))
-                : importFiles(client, table, uris, create);
+                : commit(requestId -> table.importFiles(requestId, uris, upsert));
     }
 
     private List<String> filesAt(Function<String, List<String>> listing) {
@@ -116,22 +113,16 @@ public final class ImportCommand extends CommittingCommand {
         }
     }
 
-    /** With several places, the first file has to give the columns. */
-    private boolean needsAllFooters(List<String> uris) {
-        return places.size() == 1 || uris.stream().anyMatch(PARTITION_FOLDER.asPredicate());
-    }
-
     /** The server reads its schema, its deletes and the values in its paths, and makes the table in one step. */
     private CommitOutcome importWhole(TidemarkClient client, Table table, String format, String requestId) {
-        if (places.size() > 1) {
-            throw ErrorCode.INVALID.error(
-                    "Cannot import an Iceberg table or a partitioned folder with other places. Give it alone, for a new table.");
-        }
+
         Map<String, Object> request = Map.of(
                 "table",
                 table.name(),
                 "source",
-                uriOf(places.getFirst()),
+                places.size() == 1
+                        ? uriOf(places.getFirst())
+                        : places.stream().map(this::uriOf).toList(),
                 "format",
                 format,
                 "properties",
@@ -149,29 +140,6 @@ public final class ImportCommand extends CommittingCommand {
                 throw e;
             }
             return new CommitOutcome.Unknown(requestId, e.getMessage());
-        }
-    }
-
-    private CommitOutcome.Done importFiles(TidemarkClient client, Table table, List<String> uris, boolean create) {
-        if (create) {
-            List<ColumnDefinition> columns = client.columnsOf(uris.getFirst());
-            options.create(
-                    client,
-                    table.name(),
-                    columns,
-                    columns.stream().map(ColumnDefinition::name).toList());
-        }
-        try {
-            return commit(requestId -> table.importFiles(requestId, uris, upsert));
-        } catch (TidemarkException e) {
-            if (create && e.code() == ErrorCode.INVALID) {
-                throw e.code()
-                        .error(
-                                e.getMessage() + "\nTable " + table.name() + " was created from " + uris.getFirst()
-                                        + " and is still empty. Import again when the files fit it, or drop it.",
-                                e);
-            }
-            throw e;
         }
     }
 

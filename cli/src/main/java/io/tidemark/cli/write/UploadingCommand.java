@@ -20,6 +20,7 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
+import io.tidemark.timeline.change.PropertyChanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
-        onDurations = units -> client.post("/v1/tables/" + table.name() + "/durations", Map.of("units", units));
+        onDurations = units -> holdToUnits(client, table, units);
 
         onLeftOut = (written, columns) -> checkBesideOlderServers(client, table, written, columns);
         List<String> parts;
@@ -78,6 +79,13 @@ abstract class UploadingCommand extends CommittingCommand {
         report(
                 Json.object().put("instant", done.instant()).put("rows", rows),
                 summary(rows, table.name()) + " at instant " + done.instant() + ".");
+    }
+
+    /** A sequencer of an earlier release takes no units from the parts, so they must be recorded now. */
+    private static void holdToUnits(TidemarkClient client, Table table, Map<String, String> units) {
+        String path = "/v1/tables/" + table.name();
+        boolean atCommit = client.get(path).path("feature_level").asInt() >= PropertyChanges.FEATURE_LEVEL;
+        client.post(path + "/durations", atCommit ? Map.of("units", units, "in_parts", true) : Map.of("units", units));
     }
 
     /** A sequencer of an earlier release does not look at what a part leaves out. */
@@ -112,7 +120,8 @@ abstract class UploadingCommand extends CommittingCommand {
             for (InputFile file : files) {
                 Omissions omissions = new Omissions(said);
                 InputRules ofFile = (keyed ? rules.reportingTo(omissions) : rules).after(said);
-                try (Stream<Object[]> read = file.rows(writer.columns(kind), scheduler, ofFile, onDurations)) {
+                try (Stream<Object[]> read =
+                        file.rows(writer.columns(kind), scheduler, ofFile, onDurations.andThen(omissions::addUnits))) {
                     List<String> written = uploadRows(writer, kind, read, omissions);
                     List<String> leftOut = writer.columns(kind).stream()
                             .filter(omissions::isOfAllRows)

@@ -59,12 +59,12 @@ class ValuesFileTest {
     void theOptionsOfInputApply() throws IOException {
         Path csv = Files.writeString(dir.resolve("a.txt"), "town\n\"\"\nKöln\n", StandardCharsets.UTF_16);
         CsvOptions options = CsvOptions.ofHeader("text/csv; charset=utf-16; quoted-empty=null");
-        assertThat(new ValuesFile(csv, FileFormat.CSV, options).values(() -> List.of("town"), line -> line))
+        assertThat(new ValuesFile(csv, FileFormat.CSV, options).values(() -> List.of("town"), List::of, line -> line))
                 .containsExactly("Köln");
 
         Path json = Files.writeString(dir.resolve("b.txt"), "\"York\"\n");
         assertThat(new ValuesFile(json, FileFormat.JSONL, CsvOptions.DEFAULT)
-                        .values(() -> List.of("town"), line -> line))
+                        .values(() -> List.of("town"), List::of, line -> line))
                 .containsExactly("York");
         assertThatThrownBy(() -> new ValuesFile(json, FileFormat.PARQUET, CsvOptions.DEFAULT))
                 .hasMessageContaining("text, CSV or JSON");
@@ -100,6 +100,6 @@ class ValuesFileTest {
 
     private List<Object> read(String name, String text, String... columns) throws IOException {
         Path file = Files.writeString(dir.resolve(name), text.replace('\'', '"'));
-        return new ValuesFile(file, null, CsvOptions.DEFAULT).values(() -> List.of(columns), line -> line);
+        return new ValuesFile(file, null, CsvOptions.DEFAULT).values(() -> List.of(columns), List::of, line -> line);
     }
 }

@@ -5,6 +5,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -41,10 +42,23 @@ public record KeptDrops(ObjectStore store) {
     public List<Kept> named(String name) {
         return store.list(KEPT + name + "/", Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
-                .map(location -> new Kept(
-                        location.substring(location.lastIndexOf('/') + 1, location.lastIndexOf('-')),
-                        Long.parseLong(location.substring(location.lastIndexOf('-') + 1))))
+                .map(KeptDrops::parse)
                 .toList();
+    }
+
+    /** Those of the tables whose names are wanted. */
+    public List<String> ids(Predicate<String> wanted) {
+        return store.list(KEPT, Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> wanted.test(location.substring(KEPT.length(), location.lastIndexOf('/'))))
+                .map(location -> parse(location).id())
+                .toList();
+    }
+
+    private static Kept parse(String location) {
+        return new Kept(
+                location.substring(location.lastIndexOf('/') + 1, location.lastIndexOf('-')),
+                Long.parseLong(location.substring(location.lastIndexOf('-') + 1)));
     }
 
     /** Returns false while the dropped table's objects must stay. */

@@ -23,16 +23,13 @@ public final class CommitCopies {
     /** Bounds the memory. Once rejections have been forgotten, any copy from before them costs a second attempt. */
     private static final int MOST_REJECTIONS = 1 << 14;
 
-    /** A retry of parts may bring new ones, but never files. An empty commit stands in for one of files. */
-    private record Request(KeyDigest id, boolean onlyParts) {}
-
     /** A copy's client was still waiting after the term of this epoch had begun and had rejected so many copies. */
     @Since(FEATURE_LEVEL)
     public record Awaited(long epoch, long rejections) {}
 
     private final long epoch;
     private final Map<String, Integer> byRequest = new HashMap<>();
-    private final SequencedMap<Request, Long> lastRejections = new LinkedHashMap<>();
+    private final SequencedMap<KeyDigest, Long> lastRejections = new LinkedHashMap<>();
     private long rejections;
     private long lastForgotten;
 
@@ -43,11 +40,12 @@ public final class CommitCopies {
     /**
      * Empty if the copy may be older than a rejection. Those of other terms are not known here.
      *
+     * @param nameOfCopies tells a copy from a new try that brings other parts
      * @param awaited null if the sender makes no claim
      */
-    public synchronized Optional<Copy> enter(String requestId, boolean onlyParts, @Nullable Awaited awaited) {
-        byte[] id = requestId.getBytes(StandardCharsets.UTF_8);
-        Request request = new Request(KeyDigest.of(id, 0, id.length), onlyParts);
+    public synchronized Optional<Copy> enter(String requestId, String nameOfCopies, @Nullable Awaited awaited) {
+        byte[] name = nameOfCopies.getBytes(StandardCharsets.UTF_8);
+        KeyDigest request = KeyDigest.of(name, 0, name.length);
         if (awaited != null
                 && (awaited.epoch != epoch
                         || awaited.rejections < lastRejections.getOrDefault(request, lastForgotten))) {
@@ -67,7 +65,7 @@ public final class CommitCopies {
         return askedEpoch == epoch ? rejections : 0;
     }
 
-    private synchronized boolean leave(String requestId, Request request, boolean rejected) {
+    private synchronized boolean leave(String requestId, KeyDigest request, boolean rejected) {
         if (rejected) {
             lastRejections.putLast(request, ++rejections);
             if (lastRejections.size() > MOST_REJECTIONS) {
@@ -79,10 +77,10 @@ public final class CommitCopies {
 
     public final class Copy implements AutoCloseable {
         private final String requestId;
-        private final Request request;
+        private final KeyDigest request;
         private boolean left;
 
-        private Copy(String requestId, Request request) {
+        private Copy(String requestId, KeyDigest request) {
             this.request = request;
             this.requestId = requestId;
         }

@@ -121,7 +121,7 @@ public record Commit(
         if (first.isPresent()) {
             return first.getAsLong();
         }
-        Optional<CommitCopies.Copy> admitted = leader.commitCopies().enter(requestId, hasOnlyParts(), awaited);
+        Optional<CommitCopies.Copy> admitted = leader.commitCopies().enter(requestId, nameOfCopies(), awaited);
         if (admitted.isEmpty()) {
             return CommitCopies.TURNED_AWAY;
         }

@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.ReleasedFiles;
+import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -21,14 +22,18 @@ import io.tidemark.store.health.StoreHealth;
 import io.tidemark.store.wrapper.DoubledStore;
 import io.tidemark.store.wrapper.RepeatingStore;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.PropertyChanges;
 import io.tidemark.timeline.change.SnapshotTerms;
 import io.tidemark.timeline.state.HashedNames;
 import io.tidemark.timeline.state.Ledger;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -145,7 +150,7 @@ final class CommitLoader {
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
                         : catalog.deleted().vectors(),
-                catalog == null ? SnapshotTerms.NONE : catalog.terms(),
+                withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms()),
                 !imports);
         return new Loaded(
                 change,
@@ -172,6 +177,20 @@ final class CommitLoader {
                 .<CompletableFuture<?>>map(
                         location -> node.scheduler().start(() -> stores.requireClaimBeside(location)))
                 .toList();
+    }
+
+    /** Below that level the units were recorded at the upload. */
+    private SnapshotTerms withUnitsOf(List<OfferedPart> parts, SnapshotTerms terms) {
+        TableHeader header = leader.term().state().header();
+        if (header.level() < PropertyChanges.FEATURE_LEVEL
+                || parts.stream().allMatch(part -> part.omissions().units().isEmpty())) {
+            return terms;
+        }
+        PropertyChanges ofFiles = Objects.requireNonNullElse(terms.properties(), PropertyChanges.of(header, Map.of()));
+        DurationUnits units =
+                new DurationUnits(header.schema(), header.properties().plusAll(ofFiles.set()), _ -> Optional.empty());
+        parts.forEach(part -> units.add("a part", part.omissions().units()));
+        return units.added().isEmpty() ? terms : terms.with(ofFiles.adding(units.added()));
     }
 
     /** The state keeps no file with no rows, and its path is used up all the same. */

@@ -5,6 +5,7 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.engine.columns.PathValues;
@@ -111,10 +112,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         TableState table = server.table(name);
         // A link that is passed over as taken must not stand for other values than its file gave.
-        List<String> real =
-                context.scheduler().map(files, PARALLEL_READS, file -> realPath(table.schema(), file)).stream()
-                        .distinct()
-                        .toList();
+        List<String> real = context.scheduler().map(files, PARALLEL_READS, file -> realPath(table, file)).stream()
+                .distinct()
+                .toList();
         List<String> fresh = new TakenFiles(context, table, () -> server.table(name)).untaken(real);
         Set<String> taken = new LinkedHashSet<>(real);
         fresh.forEach(taken::remove);
@@ -219,7 +219,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             String given = commit.files().get(place);
             String real = files.get(place);
             if (!given.equals(real)) {
-                return find(table.schema(), rules, policy.asNamed(given), real);
+                return find(table, rules, policy.asNamed(given), real);
             }
             // Neighbours are mostly alike, and judging each would leave garbage faster than a small server collects it.
             String folder = real.substring(0, real.lastIndexOf('/'));
@@ -227,7 +227,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
             if (last.get() instanceof Judged known && known.folder.equals(folder) && known.outline.equals(outline)) {
                 return known.found.at(real);
             }
-            Found fresh = find(table.schema(), rules, real, real);
+            Found fresh = find(table, rules, real, real);
             last.set(new Judged(folder, outline, fresh));
             return fresh;
         };
@@ -278,10 +278,11 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
     }
 
     /**
-     * For rows that are uploaded, whose parts keep no unit. The first unit is recorded now and not at the commit, since
-     * the parts of one commit may differ.
+     * For rows that are uploaded.
+     *
+     * @param inParts whether their parts name the units, so that their commit can record them
      */
-    public void holdToUnits(TableState table, Map<String, String> unitsByField) {
+    public void holdToUnits(TableState table, Map<String, String> unitsByField, boolean inParts) {
         // A duration in microseconds may be one that fastparquet has stored as a time of day.
         List<String> timesOfDay = unitsByField.keySet().stream()
                 .filter(field ->
@@ -290,7 +291,9 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
         DurationUnits units = unitsOf(table);
         units.add("the Parquet file", unitsByField);
-        declare(table, units.added());
+        if (!inParts || table.header().level() < PropertyChanges.FEATURE_LEVEL) {
+            declare(table, units.added());
+        }
     }
 
     private DurationUnits unitsOf(TableState table) {
@@ -326,17 +329,21 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         return Optional.empty();
     }
 
-    private String realPath(Schema schema, String named) {
+    private String realPath(TableState table, String named) {
         String real = policy.check(named);
-        return real.equals(named) || !PathValues.of(named).namesAny(schema)
+        return real.equals(named) || !PathValues.of(named).namesAny(table.schema())
                 ? real
-                : find(schema, InputRules.NONE, named, real).offer.location();
+                : find(table, InputRules.NONE, named, real).offer.location();
     }
 
     /** A file is known by its real path, so a value that only a link's path has would be lost. */
-    private Found find(Schema schema, InputRules rules, String named, String real) {
+    private Found find(TableState table, InputRules rules, String named, String real) {
+        Schema schema = table.schema();
         FileOutline file = context.parquet().outlineOf(real);
         Binding binding = PathValues.of(real).bind(schema, file);
+        if (table.header().level() >= Binding.LEVEL_OF_BLANKS) {
+            binding = binding.sparingBlanks(file, schema.columns());
+        }
         PathValues link = PathValues.of(named);
         Map<Integer, String> meant = link.bind(schema, file).constants();
         for (Column column : schema.columns()) {

@@ -59,8 +59,27 @@ public final class PathLevels {
                 }
             }
         }
-        for (String file : imports ? files : List.<String>of()) {
-            for (PartitionFolder level : levelsWithNoColumn(table.schema(), file)) {
+        if (imports
+                && files.stream()
+                        .anyMatch(file ->
+                                !levelsWithNoColumn(table.schema(), file).isEmpty())) {
+            // An earlier release noted no values, but its first file may still show them.
+            if (passed.stream().noneMatch(level -> level.contains("="))
+                    && table.file(0) instanceof DataFile first
+                    && first.imported()) {
+                grown |= addValues(table.schema(), List.of(first.source().location()), passed);
+            }
+            grown |= addValues(table.schema(), files, passed);
+        }
+        return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
+    }
+
+    /** Returns whether any was new, and refuses a second value of one level. */
+    private static boolean addValues(Schema schema, List<String> files, Set<String> passed) {
+        boolean grown = false;
+        for (String file : files) {
+            List<PartitionFolder> levels = levelsWithNoColumn(schema, file);
+            for (PartitionFolder level : levels) {
                 String start = level.column().toLowerCase(Locale.ROOT) + "=";
                 if (!passed.contains(withValue(level)) && passed.stream().anyMatch(other -> other.startsWith(start))) {
                     throw ErrorCode.INVALID.error(
@@ -68,14 +87,15 @@ public final class PathLevels {
                                     + "' than those of earlier files, and the table has no such column. Import the folder above"
                                     + " them into a new table. Or add the column, which is then null in the earlier rows.");
                 }
-                grown |= passed.add(withValue(level));
             }
+            grown |= passed.addAll(levels.stream().map(PathLevels::withValue).toList());
         }
-        return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
+        return grown;
     }
 
     /** The properties of a new table of these files. */
     public static Map<String, String> passedIn(Schema schema, List<String> files) {
+        addValues(schema, files, new TreeSet<>());
         String passed = files.stream()
                 .flatMap(file -> Stream.concat(
                         unknownLevels(schema, file).stream(),

@@ -138,7 +138,7 @@ class TimeUnitsTest {
         Commit later = new Commit("later", List.of(), List.of(save("ns")), false);
         assertThatThrownBy(() -> partitions.resolve(server.table("t"), later))
                 .hasMessageContainingAll("'at'", "microseconds");
-        assertThatThrownBy(() -> partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD)))
+        assertThatThrownBy(() -> partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD), false))
                 .hasMessageContainingAll("'at'", "microseconds");
 
         // As a node of an earlier release commits it.
@@ -152,7 +152,7 @@ class TimeUnitsTest {
         importAsTheFirstRelease(List.of("us"));
         server.execute(
                 "t", partitions.resolve(server.table("t"), new Commit("later", List.of(), List.of(save("ns")), false)));
-        partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD));
+        partitions.holdToUnits(server.table("t"), Map.of("at", TimesOfDay.IN_UPLOAD), false);
         assertThat(times(ReadOptions.LATEST)).containsExactly(NANOSECONDS / 1000, NANOSECONDS / 1000);
     }
 

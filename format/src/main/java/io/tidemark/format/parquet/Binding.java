@@ -1,8 +1,14 @@
 package io.tidemark.format.parquet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Since;
+import io.tidemark.format.parquet.footer.FileField;
+import io.tidemark.format.parquet.read.Projection;
+import io.tidemark.format.schema.Column;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision of the rules under which the file was taken in. Its index entries follow them, so its reads must too.
  * @param names stand in for the field ids of a file that has none
  * @param unchecked its footer left some values in doubt. Reads check those, and {@link MisreadFiles} looks for their quirks.
+ * @param blank the file's columns that have no value, and a type that does not fit. They are read as if they had no type.
  */
 public record Binding(
         boolean byFieldId,
@@ -25,7 +32,12 @@ public record Binding(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FieldNames names,
 
         @Since(TakeIn.FEATURE_LEVEL) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean unchecked) {
+        boolean unchecked,
+
+        @Since(Binding.LEVEL_OF_BLANKS) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        List<String> blank) {
+    public static final int LEVEL_OF_BLANKS = 5;
+
     /** Before this one, a time of day was a number in its file's unit, and fewer quirks were known. */
     public static final int REVISION = 1;
 
@@ -48,7 +60,7 @@ public record Binding(
             boolean displaced,
             int revision,
             @Nullable FieldNames names) {
-        this(byFieldId, constants, quirk, displaced, revision, names, false);
+        this(byFieldId, constants, quirk, displaced, revision, names, false, null);
     }
 
     /** As for the files that users name or upload, and never those of another table format. */
@@ -57,14 +69,48 @@ public record Binding(
     }
 
     public Binding withNames(@Nullable FieldNames mapped) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked);
+        return new Binding(byFieldId, constants, quirk, displaced, revision, mapped, unchecked, blank);
     }
 
     public Binding withUnchecked(boolean inDoubt) {
-        return new Binding(byFieldId, constants, quirk, displaced, revision, names, inDoubt);
+        return new Binding(byFieldId, constants, quirk, displaced, revision, names, inDoubt, blank);
     }
 
     Binding inspected(@Nullable String foundQuirk, boolean foundDisplaced, boolean leftUnchecked) {
-        return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names, leftUnchecked);
+        return new Binding(byFieldId, constants, foundQuirk, foundDisplaced, REVISION, names, leftUnchecked, blank);
+    }
+
+    /** A data frame gives a column with no value any type, such as double. */
+    public Binding sparingBlanks(FileOutline file, List<Column> columns) {
+        List<String> misfits = IntStream.range(0, file.fields().size())
+                .filter(position -> !file.filled().get(position))
+                .mapToObj(file.fields()::get)
+                .filter(field -> columns.stream()
+                        .anyMatch(column -> column.name().equalsIgnoreCase(field.name()) && !fits(field, column)))
+                .map(FileField::name)
+                .toList();
+        return misfits.isEmpty()
+                ? this
+                : new Binding(byFieldId, constants, quirk, displaced, revision, names, unchecked, misfits);
+    }
+
+    private static boolean fits(FileField field, Column column) {
+        try {
+            return new Projection("", List.of(field), Map.of(), BY_NAME.inspected(null, false, false), List.of(column))
+                    .unusedFields()
+                    .isEmpty();
+        } catch (DamagedObjectException misfit) {
+            return false;
+        }
+    }
+
+    /** The file's fields as they are read. A value in a blank one is an error, whatever the footer said. */
+    public List<FileField> typesOf(List<FileField> fields) {
+        List<String> untyped = blank;
+        return untyped == null
+                ? fields
+                : fields.stream()
+                        .map(field -> untyped.contains(field.name()) ? field.withoutType() : field)
+                        .toList();
     }
 }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,9 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * The fields, by their ids, that rows of some input did not mention. They are stored as null, so only this tells them from
  * nulls that were meant. A reader adds to it as it goes, and each part takes its rows' share into its sidecar, where
- * earlier releases pass it over.
+ * earlier releases pass it over. The units of durations go with them, since the stored numbers leave those out too.
  *
- * <pre>section = said:u8 count:i32 (field:i32 rows:roaring)*, big-endian</pre>
+ * <pre>section = said:u8 count:i32 (field:i32 rows:roaring)* (field:utf unit:utf)*, big-endian</pre>
  */
 public final class Omissions {
     /** Carries them in the footer of the Parquet that a client uploads, as Base64. */
@@ -43,6 +44,7 @@ public final class Omissions {
 
     private final Set<Integer> ofAllRows = new TreeSet<>();
     private final Map<Integer, RoaringBitmap> rowsByField = new TreeMap<>();
+    private final Map<String, String> units = new TreeMap<>();
     private Said said;
     private int row;
 
@@ -56,6 +58,15 @@ public final class Omissions {
 
     public Said said() {
         return said;
+    }
+
+    /** By field, what the input's durations count. */
+    public Map<String, String> units() {
+        return Collections.unmodifiableMap(units);
+    }
+
+    public void addUnits(Map<String, String> byField) {
+        units.putAll(byField);
     }
 
     public void addToAllRows(Collection<Column> fields) {
@@ -100,6 +111,7 @@ public final class Omissions {
     /** Moves those of the first rows out. The later rows then count from 0. */
     public Omissions takeFirst(int count) {
         Omissions first = new Omissions(said);
+        first.addUnits(units);
         ofAllRows.forEach(field -> first.rowsOf(field).add(0L, count));
         rowsByField.forEach((field, rows) -> first.rowsOf(field).or(rows.selectRange(0, count)));
         rowsByField.values().forEach(rows -> rows.remove(0L, count));
@@ -111,6 +123,7 @@ public final class Omissions {
 
     public Omissions copy() {
         Omissions copy = new Omissions(said);
+        copy.addUnits(units);
         copy.ofAllRows.addAll(ofAllRows);
         rowsByField.forEach((field, rows) -> copy.rowsOf(field).or(rows));
         return copy;
@@ -146,7 +159,7 @@ public final class Omissions {
     }
 
     private boolean isBlank() {
-        return said == Said.NOTHING && rowsByField.isEmpty();
+        return said == Said.NOTHING && rowsByField.isEmpty() && units.isEmpty();
     }
 
     /** Only for what {@link #takeFirst} gives, which lists every row. */
@@ -159,6 +172,10 @@ public final class Omissions {
                 out.writeInt(field.getKey());
                 field.getValue().runOptimize();
                 field.getValue().serialize(out);
+            }
+            for (Map.Entry<String, String> unit : units.entrySet()) {
+                out.writeUTF(unit.getKey());
+                out.writeUTF(unit.getValue());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -175,6 +192,9 @@ public final class Omissions {
             RoaringBitmap rows = new RoaringBitmap();
             rows.deserialize(in);
             rowsOf(field).or(rows);
+        }
+        while (in.available() > 0) {
+            units.put(in.readUTF(), in.readUTF());
         }
     }
 

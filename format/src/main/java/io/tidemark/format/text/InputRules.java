@@ -42,7 +42,7 @@ public record InputRules(
     public static final InputRules NONE = new InputRules("", Set.of(), 0);
 
     private static final Pattern PADDED = Pattern.compile("[-+]?0[0-9].*|\\+[0-9]+");
-    private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{16,300}(\\.0+)?");
+    private static final Pattern LONG_WHOLE_NUMBER = Pattern.compile("-?[0-9]{8,300}(\\.0+)?");
     /** Such numbers are padded only so that they sort, as in {@code month=01} or {@code event_hour=07}. */
     private static final Pattern PART_OF_A_TIME = Pattern.compile("(.*[^a-zA-Z]|.*[a-z](?=[A-Z]))?"
             + "(?i:year|quarter|month|week|day|hour|minute|second|yy|mm|dd|hh|mon|mo|wk|hr|min|doy|m|d|h)"
@@ -114,9 +114,14 @@ public record InputRules(
     }
 
     private static boolean isRounded(Type type, String text) {
-        return type == Type.Primitive.DOUBLE
-                && LONG_WHOLE_NUMBER.matcher(text).matches()
-                && BigDecimal.valueOf(Double.parseDouble(text)).compareTo(new BigDecimal(text)) != 0;
+        if ((type != Type.Primitive.DOUBLE && type != Type.Primitive.FLOAT)
+                || !LONG_WHOLE_NUMBER.matcher(text).matches()) {
+            return false;
+        }
+        String nearest = type == Type.Primitive.FLOAT
+                ? Float.valueOf(text).toString()
+                : Double.valueOf(text).toString();
+        return nearest.endsWith("Infinity") || new BigDecimal(nearest).compareTo(new BigDecimal(text)) != 0;
     }
 
     /** For text, which takes no values from its path. {@code given} takes a column's position. */

@@ -105,7 +105,7 @@ public final class RowInput {
         Schema schema = new Schema(columns, List.of());
         Omissions omissions = Objects.requireNonNullElseGet(rules.omissions(), Omissions::new);
         FileOutline outline = blamingInput(() -> files.outlineOf(location, Omissions.NOTE, omissions::addNote));
-        Binding binding = bind.apply(outline);
+        Binding binding = bind.apply(outline).sparingBlanks(outline, columns);
         binding.constants().forEach((id, text) -> rules.checkSpelling(schema.column(id), text));
         ParquetSource file = blamingInput(() -> files.inspectValues(location, schema, fields -> binding));
         // Some faults show only in whole rows.
@@ -113,6 +113,7 @@ public final class RowInput {
                 files.open(file.withBinding(file.binding().withUnchecked(true))).rows(columns, memory));
         rules.checkParquet(columns, outline);
         Map<String, String> units = unitsIn(outline);
+        omissions.units().forEach(units::putIfAbsent);
         if (!units.isEmpty()) {
             onDurations.accept(units);
         }

@@ -6,10 +6,12 @@ import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
@@ -24,14 +26,20 @@ final class CommonColumns {
 
     private CommonColumns() {}
 
-    /** In order of first appearance. */
-    static List<Column> of(List<FileField> fields) {
+    /**
+     * In order of first appearance.
+     *
+     * @param filled those that hold values. They come first, since a data frame gives the others any type or zone.
+     */
+    static List<Column> of(List<FileField> fields, Set<FileField> filled) {
         return fields.stream()
                 .collect(Collectors.groupingBy(
                         field -> field.name().toLowerCase(Locale.ROOT), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(CommonColumns::column)
+                .map(versions -> column(versions.stream()
+                        .sorted(Comparator.comparing(field -> !filled.contains(field)))
+                        .toList()))
                 .toList();
     }
 
@@ -56,9 +64,11 @@ final class CommonColumns {
             case LIST -> new Type.ListOf(child.apply(0));
             case MAP -> new Type.MapOf(child.apply(0), child.apply(1));
             case STRUCT ->
-                new Type.Struct(of(alike.stream()
-                        .flatMap(field -> field.children().stream())
-                        .toList()));
+                new Type.Struct(of(
+                        alike.stream()
+                                .flatMap(field -> field.children().stream())
+                                .toList(),
+                        Set.of()));
         };
     }
 

@@ -2,11 +2,11 @@ package io.tidemark.iceberg.transfer;
 
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.dispatch.TaskBoard;
+import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.columns.PartitionFolder;
 import io.tidemark.engine.columns.PathValues;
 import io.tidemark.engine.commit.FooterSteps;
-import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.LoggedFiles;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.engine.imports.PathLevels;
@@ -24,6 +24,7 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.iceberg.metadata.Description;
 import io.tidemark.store.ImportPolicy;
+import io.tidemark.store.Locations;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -44,22 +46,32 @@ final class FolderSource {
     private final NodeContext context;
     private final ImportPolicy policy;
 
-    FolderSource(NodeContext context, ImportPolicy policy) {
+    private final int level;
+
+    /** @param level the new table's feature level */
+    FolderSource(NodeContext context, ImportPolicy policy, int level) {
+        this.level = level;
         this.context = context;
         this.policy = policy;
     }
 
-    /** @param listed the data files at the source */
-    ForeignTable read(FooterSteps footers, TaskBoard board, String tableId, String source, List<String> listed) {
-        String folder = policy.check(source).replaceFirst("/?$", "/");
-        List<String> locations = listed.stream().map(policy::check).distinct().toList();
+    /** @param listed each place in its order, with its data files */
+    ForeignTable read(FooterSteps footers, TaskBoard board, String tableId, Map<String, List<String>> listed) {
+        Map<String, String> folders = new LinkedHashMap<>();
+        listed.forEach((source, files) -> {
+            String folder = Locations.asFolder(policy.check(source));
+            files.forEach(file -> folders.putIfAbsent(policy.check(file), folder));
+        });
+        List<String> locations = List.copyOf(folders.keySet());
 
         // A named file, or those behind links. The folder's own logs have been looked for.
         LoggedFiles logged = new LoggedFiles(context, policy);
-        logged.requireLive(
-                locations.stream().filter(file -> !file.startsWith(folder)).toList());
+        logged.requireLive(locations.stream()
+                .filter(file -> !file.startsWith(Objects.requireNonNull(folders.get(file))))
+                .toList());
         logged.requireIcebergMetadata(locations);
-        int threads = footers.read(context, board, tableId, locations, NewPartitions.parallelFooters(context, folder));
+        int threads = footers.read(
+                context, board, tableId, locations, NewPartitions.parallelFooters(context, locations.getFirst()));
         List<Found> files = context.parquet()
                 .inspectForBuilds(
                         tableId,
@@ -67,7 +79,9 @@ final class FolderSource {
                         location -> location,
                         threads,
                         location -> new Found(
-                                location, context.parquet().outlineOf(location), PathValues.below(folder, location)));
+                                location,
+                                context.parquet().outlineOf(location),
+                                PathValues.below(Objects.requireNonNull(folders.get(location)), location)));
         Schema schema = Schemas.create(columnsOf(files), List.of());
         DurationUnits units = new DurationUnits(schema);
         files.forEach(file -> units.add(file.location, RowInput.unitsIn(file.outline)));
@@ -107,7 +121,7 @@ final class FolderSource {
     }
 
     /** A later commit names no folder and goes by the whole path. The same file must not give other values here. */
-    private static Binding bind(Schema schema, Found file) {
+    private Binding bind(Schema schema, Found file) {
         Binding binding = file.path.bind(schema, file.outline);
         for (int id : PathValues.of(file.location)
                 .bind(schema, file.outline)
@@ -120,7 +134,7 @@ final class FolderSource {
                                 + " Import that folder if it has the value, and otherwise rename it.");
             }
         }
-        return binding;
+        return level < Binding.LEVEL_OF_BLANKS ? binding : binding.sparingBlanks(file.outline, schema.columns());
     }
 
     private static List<Column> storedColumns(List<Found> files) {
@@ -134,21 +148,7 @@ final class FolderSource {
                 file.outline.filledFields().forEach(filled::add);
             }
         }
-        List<Column> ofValues = CommonColumns.of(List.copyOf(filled));
-        return CommonColumns.of(List.copyOf(fields)).stream()
-                .map(column -> withZoneOf(ofValues, column))
-                .toList();
-    }
-
-    /** A data frame gives no zone to a column of times that are all null. */
-    private static Column withZoneOf(List<Column> ofValues, Column column) {
-        return ofValues.stream()
-                .filter(other -> other.name().equalsIgnoreCase(column.name())
-                        && InputRules.isTime(column.type())
-                        && InputRules.isTime(other.type()))
-                .map(other -> new Column(column.id(), column.name(), other.type(), column.required()))
-                .findFirst()
-                .orElse(column);
+        return CommonColumns.of(List.copyOf(fields), filled);
     }
 
     /** Every column that any file has, and then those that are only in paths. */

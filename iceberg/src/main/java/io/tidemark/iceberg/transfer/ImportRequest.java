@@ -12,25 +12,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks for a new table made of existing files.
  *
- * @param source an Iceberg table's metadata file or folder, or else a folder of Parquet files
+ * @param sources an Iceberg table's metadata file or folder, or else any Parquet files and folders of them
  * @param properties as when a client creates a table
  * @param requestId of the table's first commit
  * @param upsert keeps only the last row of each key
  */
 public record ImportRequest(
         String table,
-        String source,
+        List<String> sources,
         boolean iceberg,
         Map<String, String> properties,
         @Nullable String requestId,
         boolean upsert) {
+    public ImportRequest {
+        if (sources.isEmpty()) {
+            throw ErrorCode.INVALID.error("Invalid 'source': it names no place");
+        }
+        if (iceberg && sources.size() > 1) {
+            throw ErrorCode.INVALID.error(
+                    "Cannot import an Iceberg table with other places. Give it alone, for a new table.");
+        }
+    }
+
+    public String source() {
+        return sources.getFirst();
+    }
+
     /** From {@code {"table", "source", "format": "iceberg"|"parquet", "properties"?, "request_id"?, "upsert"?}}. */
     public static ImportRequest of(JsonNode json) {
         return Json.read(
                 "import",
                 () -> new ImportRequest(
                         JsonUtil.getString("table", json),
-                        JsonUtil.getString("source", json),
+                        json.path("source").isArray()
+                                ? JsonUtil.getStringList("source", json)
+                                : List.of(JsonUtil.getString("source", json)),
                         isIceberg(JsonUtil.getString("format", json)),
                         json.hasNonNull("properties") ? JsonUtil.getStringMap("properties", json) : Map.of(),
                         JsonUtil.getStringOrNull("request_id", json),
@@ -43,7 +59,7 @@ public record ImportRequest(
                 "registration",
                 () -> new ImportRequest(
                         table,
-                        IcebergPaths.toUri(JsonUtil.getString("metadata-location", json)),
+                        List.of(IcebergPaths.toUri(JsonUtil.getString("metadata-location", json))),
                         true,
                         Map.of(),
                         null,

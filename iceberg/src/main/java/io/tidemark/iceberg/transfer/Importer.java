@@ -34,6 +34,7 @@ import io.tidemark.timeline.state.Names;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +110,10 @@ public final class Importer {
                 return create(request, vacancy, id, foreign);
             });
         }
-        List<String> files = new NewPartitions(context, server, policy).filesAt(request.source());
+        Map<String, List<String>> listed = new LinkedHashMap<>();
+        request.sources()
+                .forEach(place -> listed.put(place, new NewPartitions(context, server, policy).filesAt(place)));
+        List<String> files = listed.values().stream().flatMap(List::stream).toList();
         room.require(files);
         return room.during(
                 FileRoom.weightOf(files),
@@ -119,8 +123,8 @@ public final class Importer {
                         id,
                         read(
                                 request,
-                                () -> new FolderSource(context, policy)
-                                        .read(footers, server.board(), id, request.source(), files))));
+                                () -> new FolderSource(context, policy, server.levelOfNewTables())
+                                        .read(footers, server.board(), id, listed))));
     }
 
     private TableState create(ImportRequest request, FreeName vacancy, String id, ForeignTable foreign) {

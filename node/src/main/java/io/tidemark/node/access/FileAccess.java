@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,9 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
             try {
                 return access.context.scheduler().await(owners()).stream().anyMatch(owns -> owns.test(location));
             } catch (TidemarkException e) {
+                if (e.code() == ErrorCode.FORBIDDEN) {
+                    throw e;
+                }
                 // Its message may name the table.
                 LOG.warn("Cannot tell whose file a request names: {}", e.getMessage());
                 throw ErrorCode.UNAVAILABLE.error(
@@ -81,8 +85,10 @@ public record FileAccess(Storage context, Server server, ImportPolicy allowed) {
                     + "' cannot take files in place while more than " + MOST_HIDDEN_TABLES
                     + " tables are hidden from it. Upload them as parts, or use a token for all tables.");
         }
-        return context.scheduler().map(names, PARALLEL_LOADS, server::findTable).stream()
-                .flatMap(Optional::stream)
+        List<Optional<TableState>> live = context.scheduler().map(names, PARALLEL_LOADS, server::findTable);
+        // These come second, so that a table which is being dropped is among the one or the other.
+        List<TableState> dropped = server.dropsByName().allKept(name -> !caller.sees(name));
+        return Stream.concat(live.stream().flatMap(Optional::stream), dropped.stream())
                 .map(this::filesOf)
                 .toList();
     }

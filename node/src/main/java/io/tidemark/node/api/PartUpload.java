@@ -67,7 +67,7 @@ final class PartUpload implements Allowance {
         RowInput input = new RowInput(
                 node.scheduler(),
                 (state.schema().keyed() ? rules.reportingTo(omissions) : rules).after(omissions.said()),
-                onDurations);
+                onDurations.andThen(omissions::addUnits));
         Function<Iterator<Object[]>, String> write =
                 rows -> new PartSeries(table, kind, rows, this, Math.min(MOST_PART_BYTES, poolBytes / PARTS_PER_POOL))
                         .write(new PartWriter(node.store(), node.scheduler()), omissions);

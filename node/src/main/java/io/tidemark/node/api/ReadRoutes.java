@@ -44,6 +44,8 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
         return List.of(
                 Route.of("GET", Paths.TABLE + "/rows", Lane.SCAN, this::scan)
                         .withQuery("at", "at_time", "snapshot_id", "max_lag_ms", "columns", "column", "limit", "after"),
+                Route.of("POST", Paths.TABLE + "/scan", Lane.SCAN, this::scanByBody)
+                        .needing(Access.READ),
                 Route.of("POST", Paths.INDEX + "/lookup", Lane.LOOKUP, this::lookup)
                         .needing(Access.READ),
                 Route.json("POST", Paths.INDEX + "/verify", Lane.SCAN, this::verify));
@@ -62,8 +64,20 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
                 scannedColumns(exchange),
                 exchange.queryInteger("limit"),
                 exchange.query("after"));
+        scan(exchange, reply, target, options, maxLag(exchange.queryInteger("max_lag_ms")));
+    }
+
+    /** Servers and proxies take a few thousand bytes of a URL, which a wide table's columns exceed. */
+    private void scanByBody(Exchange exchange) throws IOException {
+        Fields request = exchange.fields("at", "at_time", "snapshot_id", "max_lag_ms", "columns", "limit", "after");
+        RowReply reply = new RowReply(exchange, scheduler);
+        ReadTarget target = new ReadTarget(server, Paths.table(exchange));
+        scan(exchange, reply, target, lookupOptions(target, request), maxLag(request.integer("max_lag_ms", 0)));
+    }
+
+    private void scan(Exchange exchange, RowReply reply, ReadTarget target, ReadOptions options, Duration maxLag)
+            throws IOException {
         ReadMemory.reserveScan(exchange, target.stateFor(options), reply.format(), options);
-        Duration maxLag = maxLag(exchange.queryInteger("max_lag_ms"));
         try (Answer answer =
                 target.readValues(options, maxLag, options.columns(), null, TableReader::scan, Answer::instant)) {
             nameSnapshot(exchange, target.snapshotRead());

@@ -8,10 +8,10 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
+import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.engine.commit.ReportedCommit;
-import io.tidemark.engine.imports.DurationUnits;
 import io.tidemark.engine.imports.NewPartitions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.part.PartSeries;
@@ -93,7 +93,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
             server.writes().partBegins();
         }
         PartUpload upload = new PartUpload(exchange);
-        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units), kind);
+        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units, true), kind);
         if (upload.isSparse()) {
             // The commit decides. This tells the writer early, and stands in for a sequencer of an earlier release.
             new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
@@ -103,24 +103,24 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
 
     private Object durations(Exchange exchange) {
         Map<String, String> units = new TreeMap<>();
-        exchange.fields("units")
-                .value("units")
+        Fields request = exchange.fields("units", "in_parts");
+        request.value("units")
                 .filter(JsonNode::isObject)
                 .orElseThrow(() -> ErrorCode.INVALID.error("Invalid 'units': give an object with each field's unit"))
                 .forEachEntry((field, unit) -> units.put(field, unit.asText()));
         TableState table = Target.of(server, exchange).table();
         Following.refuseWrite(table);
         units.keySet().forEach(field -> DurationUnits.checkField(table.schema(), field));
-        holdToUnits(exchange, units);
+        holdToUnits(exchange, units, request.flag("in_parts"));
         return Map.of();
     }
 
     /** A table that has no sequencer yet refuses the first tries, and the sender would have to upload again. */
-    private void holdToUnits(Exchange exchange, Map<String, String> units) {
+    private void holdToUnits(Exchange exchange, Map<String, String> units, boolean inParts) {
         long startNanos = context.scheduler().nanoTime();
         while (true) {
             try {
-                partitions(exchange).holdToUnits(Target.of(server, exchange).table(), units);
+                partitions(exchange).holdToUnits(Target.of(server, exchange).table(), units, inParts);
                 return;
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE

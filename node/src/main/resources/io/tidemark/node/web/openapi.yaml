@@ -527,6 +527,7 @@ paths:
                 units:
                   type: object
                   additionalProperties: {type: string, enum: [seconds, milliseconds, microseconds, nanoseconds, time of day]}
+                in_parts: {type: boolean, description: The parts name these units and their commit records them}
       responses:
         "200":
           description: The table has these units
@@ -603,6 +604,28 @@ paths:
         - {name: column, in: query, description: Once for each column, schema: {$ref: "#/components/schemas/Texts"}}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Long"}}
         - {name: after, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Rows"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/scan:
+    parameters: [{$ref: "#/components/parameters/table"}]
+    post:
+      operationId: scanByBody
+      summary: A scan whose options are too long for a URL
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                at: {$ref: "#/components/schemas/Long"}
+                at_time: {type: string, format: date-time}
+                snapshot_id: {$ref: "#/components/schemas/Long"}
+                max_lag_ms: {$ref: "#/components/schemas/Long"}
+                columns: {$ref: "#/components/schemas/Texts"}
+                limit: {$ref: "#/components/schemas/Long"}
+                after: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Rows"}
         default: {$ref: "#/components/responses/Error"}

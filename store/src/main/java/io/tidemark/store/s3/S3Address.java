@@ -26,15 +26,32 @@ public record S3Address(
     private static final String OPTION = "(?:endpoint|sse|kms-key)=[^&]+";
     private static final Pattern FORM = Pattern.compile(
             "s3://([A-Za-z0-9][A-Za-z0-9._-]*)(?:/([^?]*))?(?:\\?(" + OPTION + "(?:&" + OPTION + ")*))?");
+    private static final Pattern FILE = Pattern.compile("s3://([A-Za-z0-9][A-Za-z0-9._-]*)/(.*)", Pattern.DOTALL);
+    private static final Pattern OPTIONS = Pattern.compile("\\?" + OPTION);
+    private static final Pattern RESOLVED_NAME = Pattern.compile("(^|/)/|(^|[/\\\\])\\.\\.?($|[/\\\\])");
 
     public S3Address(String bucket, String key, @Nullable URI endpoint) {
         this(bucket, key, endpoint, null);
     }
 
-    /** As {@link #parse}, for a file that has passed the allowed places. Its writer may have doubled a slash. */
+    /** As {@link #parse}, for what others have written. Polars leaves {@code ?} and a backslash in a partition's value. */
+    public static S3Address ofForeign(String uri) {
+        Matcher parts = FILE.matcher(uri);
+        if ((uri.indexOf('?') < 0 && uri.indexOf('\\') < 0)
+                || !parts.matches()
+                || OPTIONS.matcher(uri).find()) {
+            return parse(uri);
+        }
+        if (RESOLVED_NAME.matcher(parts.group(2)).find()) {
+            throw invalid(uri, "its names must not be empty, '.' or '..'");
+        }
+        return new S3Address(parts.group(1), parts.group(2), null);
+    }
+
+    /** As {@link #ofForeign}, for a file that has passed the allowed places. Its writer may have doubled a slash. */
     public static S3Address ofFile(String uri) {
-        S3Address plain = parse(withSingleSlashes(uri));
-        return uri.contains("?") || uri.equals(withSingleSlashes(uri))
+        S3Address plain = ofForeign(withSingleSlashes(uri));
+        return uri.equals(withSingleSlashes(uri)) || OPTIONS.matcher(uri).find()
                 ? plain
                 : new S3Address(plain.bucket, uri.substring(("s3://" + plain.bucket + "/").length()), null);
     }

@@ -21,6 +21,13 @@ public record PropertyChanges(Map<String, String> before, Map<String, String> se
         return new PropertyChanges(before, set);
     }
 
+    /** @param more properties that the table does not have */
+    public PropertyChanges adding(Map<String, String> more) {
+        Map<String, String> all = new TreeMap<>(set);
+        all.putAll(more);
+        return new PropertyChanges(before, all);
+    }
+
     /** Whether they undo no change that another request has made meanwhile. */
     boolean fit(TableHeader table) {
         return set.keySet().stream().allMatch(key -> {

@@ -13,10 +13,13 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Drops that do not say which table of a name they mean, and the rows that {@link KeptDrops} keeps for them. */
 public final class DropsByName {
+    private static final int PARALLEL_LOADS = 16;
+
     private final Host host;
     private final HostedTables tables;
     private final KeptDrops kept;
@@ -79,6 +82,13 @@ public final class DropsByName {
     public List<KeptDrops.Kept> kept(String name) {
         return marked(name).stream()
                 .filter(table -> stateOf(table.id()).isPresent())
+                .toList();
+    }
+
+    /** As {@link #kept}, for all the names that are wanted. */
+    public List<TableState> allKept(Predicate<String> wanted) {
+        return host.node().scheduler().map(kept.ids(wanted), PARALLEL_LOADS, this::stateOf).stream()
+                .flatMap(Optional::stream)
                 .toList();
     }
 

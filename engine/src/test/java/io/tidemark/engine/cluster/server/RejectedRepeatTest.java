@@ -155,9 +155,11 @@ class RejectedRepeatTest {
             assertThat(sequencer.execute("t", new Commit(id, List.of(part(sequencer)), List.of(), false), halfClosed))
                     .isPositive();
         }
-        assertThatThrownBy(() -> sequencer.execute(
-                        "t", new Commit("Aa", List.of(part(sequencer)), List.of(), false), halfClosed))
+        assertThatThrownBy(() ->
+                        sequencer.execute("t", new Commit("Aa", List.of("no part"), List.of(), false), halfClosed))
                 .hasMessageContaining("closed the connection");
+        assertThat(sequencer.execute("t", new Commit("Aa", List.of(part(sequencer)), List.of(), false), halfClosed))
+                .isPositive();
     }
 
     private byte[] sendAndGiveUp() {

@@ -28,6 +28,19 @@ public record FileField(
         STRUCT
     }
 
+    /** As if each stored column in it had Arrow's null type. */
+    public FileField withoutType() {
+        return new FileField(
+                name,
+                id,
+                shape,
+                required,
+                definition,
+                repetition,
+                children.stream().map(FileField::withoutType).toList(),
+                firstLeaf.withoutType());
+    }
+
     /** The table type that holds this field. */
     public Type type() {
         List<Column> inner = children.stream()

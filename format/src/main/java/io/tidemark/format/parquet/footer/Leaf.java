@@ -1,5 +1,6 @@
 package io.tidemark.format.parquet.footer;
 
+import io.tidemark.format.schema.Type;
 import java.util.List;
 
 /**
@@ -18,6 +19,11 @@ public record Leaf(
         int maxRepetition) {
     public Leaf withoutTimeUnit() {
         return new Leaf(index, path, physical, width, meaning.withoutTimeUnit(), maxDefinition, maxRepetition);
+    }
+
+    Leaf withoutType() {
+        Meaning none = new Meaning(Meaning.Kind.ALWAYS_NULL, Type.Primitive.STRING);
+        return new Leaf(index, path, physical, width, none, maxDefinition, maxRepetition);
     }
 
     public String name() {

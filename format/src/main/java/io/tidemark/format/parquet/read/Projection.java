@@ -63,7 +63,7 @@ public final class Projection {
         this.binding = binding;
         this.mappedNames = binding.names() == null ? null : binding.names().byColumnId();
         this.safeFrom = safeFrom;
-        this.readers = bindAll(columns, fields, "", true).toArray(FieldReader[]::new);
+        this.readers = bindAll(columns, binding.typesOf(fields), "", true).toArray(FieldReader[]::new);
     }
 
     public List<Source> sources() {

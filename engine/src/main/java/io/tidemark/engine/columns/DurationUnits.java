@@ -1,4 +1,4 @@
-package io.tidemark.engine.imports;
+package io.tidemark.engine.columns;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.TimesOfDay;
@@ -39,7 +39,7 @@ public final class DurationUnits {
      * @param properties the table's
      * @param earlier the unit that the table's files show for a field that has no property
      */
-    DurationUnits(Schema schema, Map<String, String> properties, Function<String, Optional<String>> earlier) {
+    public DurationUnits(Schema schema, Map<String, String> properties, Function<String, Optional<String>> earlier) {
         this.wideFields = TimesOfDay.possibleFields(schema.columns());
         this.properties = properties;
         this.earlier = earlier;
