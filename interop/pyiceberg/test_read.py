@@ -53,6 +53,25 @@ class ReadTest(TableTest):
             rows.append({"id": number})
             self.assertCountEqual(rows_of(table.refresh().scan()), rows)
 
+    def test_an_older_handle_fails_rather_than_read_the_rows_of_a_newer_one(self) -> None:
+        self.create(["id"], id="long")
+        self.write([{"id": 1}])
+        old = self.load()
+        self.write([{"id": 1}, {"id": 2}])
+        new = old.catalog.load_table(self.identifier)
+        for read in [lambda: rows_of(old.scan()), lambda: old.scan("id = 2").count()]:
+            with self.assertRaisesRegex(ValueError, "refresh-this-one"):
+                read()
+        self.assertEqual(rows_of(old.scan(snapshot_id=old.metadata.current_snapshot_id)), [{"id": 1}])
+        call("POST", self.path + "/compact")
+        for table in old.refresh(), new:
+            self.assertEqual(table.scan().count(), 2)
+            self.assertCountEqual(table.to_polars().collect()["id"], [1, 2])
+        new.append(pa.table({"id": [3]}, new.schema().as_arrow()))
+        self.assertEqual(rows_of(new.scan("id > 2")), [{"id": 3}])
+        with self.assertRaisesRegex(ValueError, "refresh-this-one"):
+            rows_of(old.scan())
+
     def test_a_handle_of_a_dropped_table_does_not_read_the_next_of_its_name(self) -> None:
         self.create([], id="long", price="long")
         self.write([{"id": 1, "price": 10}])

@@ -1,4 +1,4 @@
-"""An older PyIceberg handle gives the rows of the newest snapshot that its catalog object has loaded.
+"""An older PyIceberg handle gives Polars the rows of the newest snapshot that its catalog object has loaded.
 
 On a plain Iceberg table a handle stays at its snapshot. --control loads no second handle.
 """
@@ -16,7 +16,7 @@ def case(site):
     node.write("t", {"id": [2]})
     if not CONTROL:
         catalog.load_table("default.t")
-    got = sorted(handle.scan().to_arrow()["id"].to_pylist())
+    got = sorted(handle.to_polars().collect()["id"])
     return got == [1], f"expected [1], the rows of the handle's snapshot, got {got}"
 
 

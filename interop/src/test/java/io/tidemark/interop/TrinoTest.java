@@ -322,6 +322,18 @@ class TrinoTest {
     }
 
     @Test
+    void aStatementReportsWhatAnIndexGaveItOfTheTableThatItWrites() {
+        create("reread", 2, "region");
+        follow("reread");
+        long before = catalog.reportedScans();
+
+        rows("INSERT INTO $T SELECT * FROM $T WHERE id = 5", "indexed.db.reread");
+
+        assertThat(trino.lastInput().rows()).isOne();
+        await().atMost(Duration.ofSeconds(30)).until(() -> catalog.reportedScans() > before);
+    }
+
+    @Test
     void aTableIsCreatedInTidemarksCatalogWholeOrNotAtAll() {
         trino.sql("CREATE TABLE own.default.made (id bigint, postcode varchar)");
         trino.sql("INSERT INTO own.default.made VALUES (1, 'N1')");

@@ -12,6 +12,8 @@ import io.trino.plugin.iceberg.LoadedTables;
 import io.trino.spi.classloader.ThreadContextClassLoader;
 import io.trino.spi.connector.ColumnHandle;
 import io.trino.spi.connector.ConnectorAnalyzeMetadata;
+import io.trino.spi.connector.ConnectorInsertTableHandle;
+import io.trino.spi.connector.ConnectorMergeTableHandle;
 import io.trino.spi.connector.ConnectorMetadata;
 import io.trino.spi.connector.ConnectorPartitioningHandle;
 import io.trino.spi.connector.ConnectorSession;
@@ -21,17 +23,25 @@ import io.trino.spi.connector.Constraint;
 import io.trino.spi.connector.ConstraintApplicationResult;
 import io.trino.spi.connector.LimitApplicationResult;
 import io.trino.spi.connector.ProjectionApplicationResult;
+import io.trino.spi.connector.RetryMode;
+import io.trino.spi.connector.SchemaTableName;
 import io.trino.spi.expression.ConnectorExpression;
 import io.trino.spi.predicate.TupleDomain;
 import io.trino.spi.session.PropertyMetadata;
 import io.trino.spi.statistics.TableStatisticsMetadata;
 import io.trino.spi.type.UuidType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 
 /** Notes a table's indexes in each handle that the optimizer derives. Iceberg's answers are otherwise unchanged. */
@@ -41,6 +51,8 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
 
     private final IcebergMetadata transaction;
     private final PlanClient client;
+    /** By table and snapshot, a scan of no rows for each one that an index may serve. */
+    private final Map<Map.Entry<SchemaTableName, Long>, TableScan> reads = new ConcurrentHashMap<>();
 
     IndexedMetadata(ConnectorMetadata iceberg, IcebergMetadata transaction, PlanClient client) {
         super(iceberg, TidemarkConnector.LOADER);
@@ -112,6 +124,36 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
                 stock.getTableHandle(), DistinctValuesSketch.usedIn(stock.getStatisticsMetadata()));
     }
 
+    @Override
+    public ConnectorInsertTableHandle beginInsert(
+            ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
+        reportReadsOf(table);
+        return super.beginInsert(session, table, columns, retries);
+    }
+
+    @Override
+    public ConnectorMergeTableHandle beginMerge(
+            ConnectorSession session,
+            ConnectorTableHandle table,
+            Map<Integer, Collection<ColumnHandle>> updated,
+            RetryMode retries) {
+        reportReadsOf(table);
+        return super.beginMerge(session, table, updated, retries);
+    }
+
+    /** Tidemark's catalog judges a write by the scans that it has heard of, and Iceberg makes none for rows from an index. */
+    private void reportReadsOf(ConnectorTableHandle written) {
+        reads.forEach((read, scan) -> {
+            if (read.getKey().equals(((IcebergTableHandle) written).getSchemaTableName())) {
+                try (var _ = new ThreadContextClassLoader(TidemarkConnector.LOADER)) {
+                    scan.planFiles().close();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        });
+    }
+
     private ConnectorTableHandle indexed(
             ConnectorSession session, ConnectorTableHandle derived, TupleDomain<IcebergColumnHandle> uuids) {
         IcebergTableHandle handle = (IcebergTableHandle) derived;
@@ -155,6 +197,11 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             }
             Source source = Source.iceberg(uuid, table.location());
             Indexes indexes = withoutDefaults(client.indexes(source), table);
+            if (!indexes.list().isEmpty()) {
+                reads.computeIfAbsent(
+                        Map.entry(handle.getSchemaTableName(), snapshot.snapshotId()),
+                        read -> table.newScan().useSnapshot(read.getValue()).filter(Expressions.alwaysFalse()));
+            }
             return indexes.list().isEmpty()
                     ? new Prospect.None(indexes.reason())
                     : new Prospect.Indexed(

@@ -12,32 +12,43 @@ import io.tidemark.iceberg.metadata.IcebergView;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.timeline.log.Catalog;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * PyIceberg's request for a plan names neither a snapshot nor the table's id. So its handle of a dropped table would read
  * the next table of that name, under the old columns. Such a table's plans therefore begin with a file of no rows, whose one
- * column has no field id and a name that only this table's mapping knows.
+ * column has no field id and a name that only this table's mapping knows. Another such file stops a handle that would read a later one's snapshot.
  */
 record OldHandles(Storage context, TableState state) {
     private static final int NO_FIELD_ID = -1;
 
     private record HadForerunner(TablePaths origin) implements CacheKey {}
 
-    /** Empty if every handle that can have sent the request is of this table. */
-    Optional<org.apache.iceberg.DataFile> stopFor(Dialect dialect, JsonNode request, String tableUuid) {
-        if (!dialect.mayBePython() || request.hasNonNull("snapshot-id") || !hadForerunner()) {
-            return Optional.empty();
+    /** Empty if every handle that can have sent the request has the planned rows. */
+    List<org.apache.iceberg.DataFile> stopsFor(Planning planning, JsonNode request, String tableUuid) {
+        List<org.apache.iceberg.DataFile> stops = new ArrayList<>();
+        if (!planning.dialect().mayBePython() || request.hasNonNull("snapshot-id")) {
+            return stops;
         }
-        String name = PythonMetadata.identityOf(tableUuid);
-        Schema schema = new Schema(List.of(), List.of());
-        // It sorts after the folders of hours, so it lasts as long as the table.
-        var file = new MetadataFolder(
-                        context.store(), context.cache(), state.paths().iceberg(), new IcebergView(schema, Map.of()))
+        if (hadForerunner()) {
+            // It sorts after the folders of hours, so it lasts as long as the table.
+            stops.add(stop(state.paths().iceberg(), PythonMetadata.identityOf(tableUuid)));
+        }
+        if (request.get(ScanPlanner.DOUBTED_WRITE) instanceof JsonNode write
+                && planning.dialect().isPython()
+                && (state.following() == null || planning.rowFiles() != null)) {
+            stops.add(stop(
+                    state.paths().iceberg(context.scheduler().nowMillis()), PythonMetadata.markOf(write.asLong())));
+        }
+        return stops;
+    }
+
+    private org.apache.iceberg.DataFile stop(String folder, String name) {
+        IcebergView noColumns = new IcebergView(new Schema(List.of(), List.of()), Map.of());
+        return new MetadataFolder(context.store(), context.cache(), folder, noColumns)
                 .emptyFile(name, List.of(new Column(NO_FIELD_ID, name, Type.Primitive.LONG, false)));
-        return Optional.of(file);
     }
 
     /** Polars knows no name mapping, and so passes that file. Only a column that it names can give its handle away. */

@@ -1,14 +1,18 @@
 package io.tidemark.iceberg.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.iceberg.metadata.Json;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.TableProperties;
 
 /** What a load tells PyIceberg beside the table's metadata, to make up for what it leaves out of plans. */
-final class PythonMetadata {
+public final class PythonMetadata {
     /** No table has these ids. */
     private static final int NO_SCHEMA = -2;
 
@@ -33,6 +37,28 @@ final class PythonMetadata {
         return "the-table-was-made-again--load-it-again--" + tableUuid;
     }
 
+    /** A name that only the mappings of handles with the same rows have. */
+    static String markOf(long lastWriteId) {
+        return "another-handle-has-loaded-a-later-snapshot--refresh-this-one--" + lastWriteId;
+    }
+
+    /** The id of the snapshot whose rows the current one has, or -1 for an empty table. */
+    public static long lastWriteIn(JsonNode metadata) {
+        Map<Long, Long> compacted = new HashMap<>();
+        metadata.path("snapshots")
+                .valueStream()
+                .filter(snapshot -> snapshot.at("/summary/operation").asText().equals(DataOperations.REPLACE)
+                        && snapshot.has("parent-snapshot-id"))
+                .forEach(snapshot -> compacted.put(
+                        snapshot.path("snapshot-id").asLong(),
+                        snapshot.path("parent-snapshot-id").asLong()));
+        long id = metadata.path("current-snapshot-id").asLong(-1);
+        while (compacted.remove(id) instanceof Long parent) {
+            id = parent;
+        }
+        return id;
+    }
+
     private static void addIdentity(ObjectNode metadata) {
         ObjectNode properties = metadata.withObjectProperty("properties");
         if (Json.parse(properties.path(TableProperties.DEFAULT_NAME_MAPPING).asText("[]"))
@@ -40,7 +66,8 @@ final class PythonMetadata {
             mapping.addObject()
                     .put("field-id", NO_COLUMN)
                     .putArray("names")
-                    .add(identityOf(metadata.path("table-uuid").asText()));
+                    .add(identityOf(metadata.path("table-uuid").asText()))
+                    .add(markOf(lastWriteIn(metadata)));
             properties.put(TableProperties.DEFAULT_NAME_MAPPING, mapping.toString());
         }
     }

@@ -20,6 +20,8 @@ import org.apache.iceberg.PartitionSpec;
 public final class ScanPlanner {
     /** In a request that names no snapshot, the one that its client has loaded, or -1 for an empty table. */
     public static final String LOADED_SNAPSHOT = "loaded-snapshot-id";
+    /** The last write of that snapshot, if the request may be from a handle with other rows. */
+    public static final String DOUBTED_WRITE = "doubted-write-id";
 
     private static final List<String> INCREMENTAL = List.of("start-snapshot-id", "end-snapshot-id");
     private static final int FILTER_BYTES_PER_PAGE = 2 << 20;
@@ -51,9 +53,9 @@ public final class ScanPlanner {
                 .put("status", "completed")
                 .put("plan-id", planning.context().scheduler().uniqueName())
                 .setAll(pageOrTokens(table, table.plan(request), request));
-        table.uuidFor(dialect)
-                .flatMap(uuid -> oldHandles.stopFor(dialect, request, uuid))
-                .ifPresent(stop -> reply.withArray("file-scan-tasks")
+        table.uuidFor(dialect).stream()
+                .flatMap(uuid -> oldHandles.stopsFor(planning, request, uuid).reversed().stream())
+                .forEach(stop -> reply.withArray("file-scan-tasks")
                         .insertObject(0)
                         // A count opens a file only if its task has a filter.
                         .put("residual-filter", false)

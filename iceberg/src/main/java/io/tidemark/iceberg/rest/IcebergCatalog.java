@@ -459,6 +459,7 @@ public final class IcebergCatalog {
             ClientKind client = followed.get().isBetterPlannedBy(call.dialect) ? ClientKind.MANIFESTS : call.client;
             return toHandle(
                     call,
+                    occasion,
                     followed.get().metadataFor(call.dialect),
                     followed.get().metadataLocation(),
                     client);
@@ -499,13 +500,15 @@ public final class IcebergCatalog {
         return call.leaving(
                 open.map(handle -> handle.refreshedTo(anew)).orElse(anew),
                 reads,
-                toHandle(call, metadata, location, client));
+                toHandle(call, occasion, metadata, location, client));
     }
 
-    private Reply toHandle(Call call, JsonNode metadata, @Nullable String location, ClientKind client) {
+    private Reply toHandle(
+            Call call, Occasion occasion, JsonNode metadata, @Nullable String location, ClientKind client) {
         Reply reply = loaded(metadata, location, client);
         return call.dialect.mayBePython() && server.levelOfNewTables() >= LoadedSnapshot.FEATURE_LEVEL
-                ? reply.withCookies(call.loadedSnapshot().cookiesAfter(metadata, call.tablePath()))
+                ? reply.withCookies(
+                        call.loadedSnapshot().cookiesAfter(metadata, occasion != Occasion.COMMIT, call.tablePath()))
                 : reply;
     }
 
@@ -513,6 +516,7 @@ public final class IcebergCatalog {
         JsonNode request = PreferredPredicates.inOlderForm(call.json());
         if (request instanceof ObjectNode fields) {
             call.loadedSnapshot().id().ifPresent(id -> fields.put(ScanPlanner.LOADED_SNAPSHOT, id));
+            call.loadedSnapshot().lastWriteIfInDoubt().ifPresent(id -> fields.put(ScanPlanner.DOUBTED_WRITE, id));
         }
         if (followed(call.table()).orElse(null) instanceof FollowedTable followed) {
             return Reply.of(followed.plan(request, planning(call)));

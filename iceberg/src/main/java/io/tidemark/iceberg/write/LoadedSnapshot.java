@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.write;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.iceberg.read.PythonMetadata;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -19,22 +20,48 @@ public record LoadedSnapshot(Cookies cookies) {
     private static final String PREFIX = Cookies.PREFIX + "loaded.";
     private static final Pattern FORM = Pattern.compile(Pattern.quote(PREFIX) + "([0-9]{1,18})\\.([0-9a-f]{1,16})");
 
+    /** A refresh looks like the load of a second handle. */
+    private static final String SEVERAL_HANDLES = Cookies.PREFIX + "handles";
+    /** The table, its last write, and whether a handle may have another. */
+    private static final Pattern VALUE = Pattern.compile("([0-9a-f]+)\\.([0-9a-f]{1,16})(\\.mixed)?");
+
     /** It is -1 for an empty table. */
     public Optional<Long> id() {
+        return newest().map(name -> Long.parseUnsignedLong(name.group(2), 16));
+    }
+
+    /** That snapshot's last write, if the session may also have a handle with other rows. */
+    public Optional<Long> lastWriteIfInDoubt() {
+        return newest().flatMap(this::valueOf)
+                .filter(value -> value.group(3) != null)
+                .map(value -> Long.parseUnsignedLong(value.group(2), 16));
+    }
+
+    private Optional<Matcher> newest() {
         // A creation is not sent the cookies of a dropped table of its name, so it cannot remove them.
         Optional<String> table = Handle.in(cookies).map(LoadedSnapshot::tagOf);
         return received()
-                .max(Comparator.comparing(
-                                (Matcher name) -> cookies.get(name.group()).equals(table))
-                        .thenComparingLong(name -> Long.parseLong(name.group(1))))
-                .map(name -> Long.parseUnsignedLong(name.group(2), 16));
+                .max(Comparator.comparing((Matcher name) ->
+                                valueOf(name).map(value -> value.group(1)).equals(table))
+                        .thenComparingLong(name -> Long.parseLong(name.group(1))));
     }
 
-    public List<String> cookiesAfter(JsonNode metadata, String tablePath) {
+    private Optional<Matcher> valueOf(Matcher name) {
+        return cookies.get(name.group()).map(VALUE::matcher).filter(Matcher::matches);
+    }
+
+    /** @param mayBeNewHandle the metadata is not the reply to a commit */
+    public List<String> cookiesAfter(JsonNode metadata, boolean mayBeNewHandle, String tablePath) {
+        String rows = tagOf(Handle.of(metadata)) + "." + Long.toHexString(PythonMetadata.lastWriteIn(metadata));
+        boolean several = cookies.get(SEVERAL_HANDLES).isPresent() || (mayBeNewHandle && newest().isPresent());
+        boolean mixed =
+                several && received().anyMatch(old -> !cookies.get(old.group()).equals(Optional.of(rows)));
         String name = PREFIX + metadata.path("last-updated-ms").asLong() + "."
                 + Long.toHexString(metadata.path("current-snapshot-id").asLong(-1));
         return Stream.concat(
-                        Stream.of(name + "=" + tagOf(Handle.of(metadata))),
+                        Stream.concat(
+                                Stream.of(name + "=" + rows + (mixed ? ".mixed" : "")),
+                                Stream.of(SEVERAL_HANDLES + "=1").filter(_ -> several)),
                         received()
                                 .map(Matcher::group)
                                 .filter(old -> !old.equals(name))

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicLong requestsOfFollowers = new AtomicLong();
     private final AtomicLong connectionsOfFollowers = new AtomicLong();
     private final AtomicReference<Runnable> beforeNextCommit = new AtomicReference<>(() -> {});
+    private final AtomicLong reportedScans = new AtomicLong();
     private volatile CompletableFuture<?> silence = CompletableFuture.completedFuture(true);
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
@@ -150,6 +152,10 @@ public final class RestCatalogServer implements AutoCloseable {
         silence = end;
     }
 
+    public long reportedScans() {
+        return reportedScans.get();
+    }
+
     public long requestsOfFollowers() {
         return requestsOfFollowers.get();
     }
@@ -164,6 +170,14 @@ public final class RestCatalogServer implements AutoCloseable {
     private void handle(HttpExchange exchange) throws IOException {
         silence.join();
         try (exchange) {
+            if (exchange.getRequestURI().getPath().endsWith("/metrics")) {
+                if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)
+                        .contains("scan-report")) {
+                    reportedScans.incrementAndGet();
+                }
+                exchange.sendResponseHeaders(204, -1);
+                return;
+            }
             if (exchange.getRequestHeaders().containsKey("X-Follower")) {
                 requestsOfFollowers.incrementAndGet();
                 authorization = exchange.getRequestHeaders().getFirst("Authorization");
