@@ -15,3 +15,5 @@ A round with no record-key index reads the whole table however few its keys. I c
 **Tests.** `ProgressTest.aReadThatFindsTheTailTooLongWaitsForASlowRound` and `termsThatFinishNoRoundMakeTheNextSmallerEvenIfAReaderAsksForIt`.
 
 **A second look** found no safe fix. Every way to keep a round across a fence lets a worker's output outlive its pin, and cleanup's safety rests on that pin. Settling inside the commit would make writers read.
+
+[A third look](a-backlog-had-reads-refused.md) left settling alone, and let reads do without it.

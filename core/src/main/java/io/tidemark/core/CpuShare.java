@@ -4,7 +4,6 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +51,32 @@ final class CpuShare {
         this.besideCommitsUntilNanos = scheduler.nanoTime();
     }
 
-    Scheduler.Bound bound(BooleanSupplier wanted) {
-        Request request = new Request(wanted);
+    Scheduler.Bound bound(Requester requester) {
+        Request request = new Request(requester);
         Meter outer = meters.get();
         meters.set(new Meter(request));
         return () -> {
             meters.set(outer);
             request.end();
         };
+    }
+
+    /** Only the thread that began a request may change what that holds. */
+    Requester requester() {
+        Meter meter = meters.get();
+        return meter != null && meter.request.thread.equals(Thread.currentThread())
+                ? meter.request.requester
+                : () -> true;
+    }
+
+    <T> T unbounded(Supplier<T> work) {
+        Meter outer = meters.get();
+        meters.set(null);
+        try {
+            return work.get();
+        } finally {
+            meters.set(outer);
+        }
     }
 
     /** For work that is bounded in another way. Held to the share, a cold server's lookups would queue without end. */
@@ -160,13 +177,14 @@ final class CpuShare {
         long paidUntilNanos = scheduler.nanoTime();
 
         volatile boolean ended;
-        private final BooleanSupplier wanted;
+        final Requester requester;
+        final Thread thread = Thread.currentThread();
         private long freeNanos = FREE_NANOS;
         private long checkedNanos = scheduler.nanoTime();
         private boolean abandoned;
 
-        Request(BooleanSupplier wanted) {
-            this.wanted = wanted;
+        Request(Requester requester) {
+            this.requester = requester;
         }
 
         /** The step that uses up the free time is free too: it may have loaded something for all requests. */
@@ -187,7 +205,7 @@ final class CpuShare {
         synchronized void checkWanted() {
             if (!ended && !abandoned && scheduler.nanoTime() - checkedNanos > CALLER_CHECK_NANOS) {
                 checkedNanos = scheduler.nanoTime();
-                abandoned = !wanted.getAsBoolean();
+                abandoned = !requester.isWaiting();
             }
             if (abandoned) {
                 throw ErrorCode.UNAVAILABLE.error("The request has ended, or its caller has left");

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -69,8 +68,21 @@ public interface Scheduler {
      * Takes this thread's work, and that of the threads it starts, as one request. If that proves large, it gets only a
      * share of the cores, and it ends when it is no longer wanted. Both happen {@link #betweenSteps}.
      */
-    default Bound bound(BooleanSupplier wanted) {
+    default Bound bound(Requester requester) {
         return () -> {};
+    }
+
+    /** This thread's request is about to wait for one table's backlog, so it leaves its place to the requests of other tables. */
+    default void stepAside() {}
+
+    /** As {@link #stepAside}, for a wait before the request has begun to use its memory. Others may have that meanwhile. */
+    default <T> T idle(Supplier<T> wait) {
+        return wait.get();
+    }
+
+    /** Begins work that others wait for too. The threads that it starts are no part of this one's request, and do not end with it. */
+    default <T> T forAll(Supplier<T> begin) {
+        return begin.get();
     }
 
     /** May wait, or throw {@code unavailable}. So call it only where no other request is waiting for this one's work. */
@@ -84,6 +96,10 @@ public interface Scheduler {
             work.run();
             return true;
         });
+    }
+
+    default void startForAll(Runnable work) {
+        var unused = forAll(() -> start(work));
     }
 
     /** As {@link #start}, but the work and all that it forks escape a lowered priority. The caller's own must be normal. */

@@ -41,7 +41,7 @@ public final class SharedRuns<T> {
             running = true;
         }
         if (idle) {
-            scheduler.start(this::drain);
+            scheduler.startForAll(this::drain);
         }
         return outcome;
     }

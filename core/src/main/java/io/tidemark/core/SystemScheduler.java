@@ -14,7 +14,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -171,8 +170,28 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
-    public Bound bound(BooleanSupplier wanted) {
-        return share.bound(wanted);
+    public Bound bound(Requester requester) {
+        return share.bound(requester);
+    }
+
+    @Override
+    public void stepAside() {
+        share.requester().stepAside();
+    }
+
+    @Override
+    public <T> T idle(Supplier<T> wait) {
+        stepAside();
+        return blocking(() -> {
+            try (Bound loan = share.requester().lendMemory()) {
+                return wait.get();
+            }
+        });
+    }
+
+    @Override
+    public <T> T forAll(Supplier<T> begin) {
+        return share.unbounded(begin);
     }
 
     @Override

@@ -3,12 +3,28 @@ package io.tidemark.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SharedRunsTest {
+    @Test
+    void aRunDoesNotEndWithTheRequestThatBeganIt() {
+        try (SystemScheduler scheduler = new SystemScheduler();
+                Scheduler.Bound bound = scheduler.bound(() -> false)) {
+            SharedRuns<Boolean> runs = new SharedRuns<>(scheduler, () -> {
+                scheduler.betweenSteps();
+                return true;
+            });
+            scheduler.sleep(Duration.ofMillis(300));
+            assertThatThrownBy(scheduler::betweenSteps).hasMessageContaining("caller has left");
+
+            assertThat(scheduler.await(runs.next())).isTrue();
+        }
+    }
+
     @Test
     void thoseWhoAskDuringARunShareTheNextOneEvenIfThatRunFails() {
         try (SystemScheduler scheduler = new SystemScheduler()) {

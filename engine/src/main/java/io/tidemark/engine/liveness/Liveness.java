@@ -10,7 +10,6 @@ import io.tidemark.format.key.KeyDigest;
 import io.tidemark.format.key.KeyEncoder;
 import io.tidemark.format.key.KeyHash;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.sort.Strides;
 import io.tidemark.format.tail.TailHit;
 import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailSearch;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -48,8 +48,10 @@ public final class Liveness {
     private static final int GROUP_ROWS = (int) Math.min(1 << 19, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) >> 12);
 
     /** The commits that some file is not settled past, up to the instant {@code lastWrite}. */
-    record Unsettled(TailIndex keys, long lastWrite, ToLongFunction<DataFile> settledThrough) {
-        static final Unsettled NONE = new Unsettled(TailIndex.EMPTY, 0, _ -> 0);
+    record Unsettled(TailSearch search, long lastWrite, ToLongFunction<DataFile> settledThrough) {
+        static TailSearch inMemory(Readers readers, TailIndex keys, long lastWrite) {
+            return new TailSearch(keys, lastWrite, readers.keySets(), readers.scheduler());
+        }
     }
 
     private final Readers readers;
@@ -63,7 +65,7 @@ public final class Liveness {
 
     /** For files that are settled through the log's instant. */
     public Liveness(Readers readers, List<Column> keyColumns, LoggedDeletes log) {
-        this(readers, keyColumns, null, log, Unsettled.NONE);
+        this(readers, keyColumns, null, log, new Unsettled(Unsettled.inMemory(readers, TailIndex.EMPTY, 0), 0, _ -> 0));
     }
 
     Liveness(Readers readers, List<Column> keyColumns, @Nullable Fanout keyReads, LoggedDeletes log, Unsettled tail) {
@@ -72,7 +74,7 @@ public final class Liveness {
         this.keyReads = keyReads;
         this.log = log;
         this.tail = tail;
-        this.search = new TailSearch(tail.keys(), tail.lastWrite(), readers.keySets(), readers.scheduler());
+        this.search = tail.search();
     }
 
     /** The same rule, by the deletes that the store holds now. */
@@ -82,15 +84,12 @@ public final class Liveness {
 
     /** The same rule, made faster for checking this many rows if that is worth its set-up. */
     public Liveness forRows(long rows) {
-        return rows > tail.keys().keys() / 8
-                ? new Liveness(
-                        readers,
-                        keyColumns,
-                        keyReads,
-                        log,
-                        new Unsettled(
-                                tail.keys().withFilter(Strides.UNBROKEN), tail.lastWrite(), tail.settledThrough()))
-                : this;
+        return new Liveness(
+                readers,
+                keyColumns,
+                keyReads,
+                log,
+                new Unsettled(search.forKeys(rows), tail.lastWrite(), tail.settledThrough()));
     }
 
     public TailSearch search() {
@@ -133,11 +132,11 @@ public final class Liveness {
 
     /** As {@link FileCheck#offer} for rows of any files, each with its check, its position and its key. */
     public void offer(List<FileCheck> checks, IntUnaryOperator positions, KeyBatch keys) {
-        boolean[] inTail = tail.keys().candidates(KeyHash.ofAll(keys));
+        IntPredicate inTail = search.candidates(KeyHash.ofAll(keys));
         int[] offsets = keys.offsets();
         for (int i = 0; i < keys.count(); i++) {
             checks.get(i).offerToDoubts(positions.applyAsInt(i), keys.bytes(), offsets[i], offsets[i + 1]);
-            if (inTail[i]) {
+            if (inTail.test(i)) {
                 checks.get(i).offerToTail(positions.applyAsInt(i), keys.bytes(), offsets[i], offsets[i + 1]);
             }
         }
@@ -292,7 +291,7 @@ public final class Liveness {
         int[] rowsBefore = {0};
         readers.parquet().open(check.file().source()).readKeys(keyColumns, batch -> {
             readers.scheduler().giveWay();
-            check.offer(rowsBefore[0], batch, tail.keys()::mayContain);
+            check.offer(rowsBefore[0], batch, search::mayContain);
             rowsBefore[0] += batch.count();
             if (check.pendingHits().size() > GROUP_ROWS) {
                 confirm(List.of(check));

@@ -34,8 +34,11 @@ public final class SlicedTail {
         TailLoader loader = new TailLoader(readers.keySets(), readers.scheduler());
         for (List<PartKeys> slice :
                 Groups.packed(parts, part -> (double) part.keys().count() / keysPerSlice)) {
+            long lastWrite = slice.getLast().instant();
             Liveness.Unsettled keys = new Liveness.Unsettled(
-                    loader.load(slice), slice.getLast().instant(), state.tail().log()::settledThrough);
+                    Liveness.Unsettled.inMemory(readers, loader.load(slice), lastWrite),
+                    lastWrite,
+                    state.tail().log()::settledThrough);
             addDead(new Liveness(readers, state.schema().keyColumns(), null, log, keys).forRows(Long.MAX_VALUE));
         }
     }

@@ -4,15 +4,12 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Fanout;
 import io.tidemark.format.tail.PartKeys;
-import io.tidemark.format.tail.RollingTail;
-import io.tidemark.format.tail.TailIndex;
+import io.tidemark.format.tail.TailSearch;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
 import io.tidemark.timeline.state.Event;
-import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
-import io.tidemark.timeline.state.TailCommit;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -38,41 +35,32 @@ public record TableView(
         return new TableView(readers, fanout, state, instant, liveness, earlier);
     }
 
-    /** Null if the state is too old for the tail. It holds at most {@code mostKeys}. */
+    /** Gives a search of the commits after one instant and up to another, or null if it has let go of some. */
+    public interface Tails {
+        @Nullable
+        TailSearch covering(Tail tail, long after, long through);
+    }
+
+    /** Null if the state is too old for the tail. A server holds at most {@code mostKeys}. */
     public static @Nullable TableView of(
-            Readers readers, Fanout fanout, RollingTail rolling, long mostKeys, TableState state, long instant) {
+            Readers readers, Fanout fanout, Tails tails, long mostKeys, TableState state, long instant) {
         state.checkReadable(instant);
         // A lost file holds the tail back for good, so beyond a point only that file's reads wait for it.
         long after = state.tail().log().behind().isEmpty() || state.tail().keyCount() > mostKeys
                 ? settledInstant(state)
                 : beforeFirstCommit(state, 0);
-        TableView view = of(readers, fanout, rolling, mostKeys, state, instant, after);
+        TableView view = of(readers, fanout, tails, state, instant, after);
         return view == null && after < settledInstant(state)
-                ? of(readers, fanout, rolling, mostKeys, state, instant, settledInstant(state))
+                ? of(readers, fanout, tails, state, instant, settledInstant(state))
                 : view;
     }
 
     private static @Nullable TableView of(
-            Readers readers,
-            Fanout fanout,
-            RollingTail rolling,
-            long mostKeys,
-            TableState state,
-            long instant,
-            long after) {
+            Readers readers, Fanout fanout, Tails tails, TableState state, long instant, long after) {
         Tail tail = state.tail();
         Long lastCommit = tail.commits().floorKey(instant);
         long lastWrite = lastCommit == null || lastCommit <= after ? 0 : lastCommit;
-        if (tail.keyCount() > mostKeys
-                && tail.between(after, lastWrite).stream()
-                                .mapToLong(TailCommit::keyCount)
-                                .sum()
-                        > mostKeys) {
-            throw ErrorCode.UNAVAILABLE.error("Over " + mostKeys + " written keys of table '" + state.name()
-                    + "' wait to be settled. Check that it has workers, and repeat the request.");
-        }
-        TailIndex keys = (tail.keysMoved() instanceof Stamp moved ? rolling.afterMove(moved.instant()) : rolling)
-                .covering(after, lastWrite, tail::keysBetween);
+        TailSearch keys = tails.covering(tail, after, lastWrite);
         if (keys == null) {
             return null;
         }

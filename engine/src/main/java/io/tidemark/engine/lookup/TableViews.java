@@ -12,15 +12,21 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.format.tail.RollingTail;
+import io.tidemark.format.tail.StoredTail;
 import io.tidemark.format.tail.TailBudget;
+import io.tidemark.format.tail.TailIndex;
 import io.tidemark.format.tail.TailLoader;
+import io.tidemark.format.tail.TailSearch;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.state.Stamp;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +40,7 @@ final class TableViews {
     private final Recovery recovery;
     private final TailLoader tailLoader;
     private final RollingTail tail;
+    private final StoredTail storedTail;
     private final long mostTailKeys;
     private final TailWait tailWait;
 
@@ -43,6 +50,7 @@ final class TableViews {
         this.source = source;
         this.recovery = recovery;
         this.tailLoader = new TailLoader(readers.keySets(), source.freshHashes(), context.scheduler());
+        this.storedTail = new StoredTail(readers.keySets(), context.scheduler());
         this.mostTailKeys = context.settings().tailHeapKeys();
         this.tailWait = new TailWait(context.scheduler(), source, mostTailKeys);
         // Half as much again as one table may have. A lower setting is meant for each table, and so leaves this alone.
@@ -59,8 +67,8 @@ final class TableViews {
             try {
                 return withTail(settled(state, instant, false), instant);
             } catch (NoRoomException still) {
-                // Unlike the memory of reads, this does not come back in a moment, so the answer must not wait for it.
-                throw still.code().error(still.getMessage(), still);
+                return Objects.requireNonNull(
+                        TableView.of(readers, fanout, this::inStore, mostTailKeys, state, instant));
             }
         }
     }
@@ -72,7 +80,7 @@ final class TableViews {
             return view;
         }
         try {
-            TableView earlier = TableView.of(readers, fanout, tail, mostTailKeys, rewound, view.instant());
+            TableView earlier = TableView.of(readers, fanout, this::search, mostTailKeys, rewound, view.instant());
             return earlier == null ? view : earlier.withVectorsOf(loaded.state());
         } catch (TidemarkException e) {
             LOG.debug("The settled keys of table '{}' are not at hand, so its new deletes are read", rewound.name(), e);
@@ -93,11 +101,24 @@ final class TableViews {
         TableState first = state.tail().keyCount() > mostTailKeys
                 ? tailWait.forRoom(settled(state, instant, false), instant)
                 : state;
-        TableView view = TableView.of(readers, fanout, tail, mostTailKeys, first, instant);
+        TableView view = TableView.of(readers, fanout, this::search, mostTailKeys, first, instant);
         while (view == null) {
-            view = TableView.of(readers, fanout, tail, mostTailKeys, source.fresh(), instant);
+            view = TableView.of(readers, fanout, this::search, mostTailKeys, source.fresh(), instant);
         }
         return view;
+    }
+
+    private @Nullable TailSearch search(Tail commits, long after, long through) {
+        if (tailWait.isTooLong(commits, after, through)) {
+            return inStore(commits, after, through);
+        }
+        TailIndex keys = (commits.keysMoved() instanceof Stamp moved ? tail.afterMove(moved.instant()) : tail)
+                .covering(after, through, commits::keysBetween);
+        return keys == null ? null : new TailSearch(keys, through, readers.keySets(), readers.scheduler());
+    }
+
+    private TailSearch inStore(Tail commits, long after, long through) {
+        return storedTail.search(commits.keysBetween(after, through), through);
     }
 
     /**

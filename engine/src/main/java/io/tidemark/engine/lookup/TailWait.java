@@ -3,11 +3,11 @@ package io.tidemark.engine.lookup;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.timeline.state.TableState;
+import io.tidemark.timeline.state.Tail;
 import io.tidemark.timeline.state.TailCommit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds a read that needs more unsettled keys than a server may have, until settling has made room. */
 final class TailWait {
@@ -17,14 +17,13 @@ final class TailWait {
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
 
-    /** Each holds one of the server's places, which other tables' reads need too. */
-    private static final int MOST_WAITING = 32;
-
     private final Scheduler scheduler;
     private final TableSource source;
     private final long mostKeys;
     private final long openedNanos;
-    private final AtomicInteger waiting = new AtomicInteger();
+
+    /** Where settling stood when a read last waited in vain. Until it has moved on, no other read waits. */
+    private volatile long stalledAt = -1;
 
     /** All reads share one request, which may outlast them. */
     private CompletableFuture<Boolean> request = CompletableFuture.completedFuture(true);
@@ -36,13 +35,20 @@ final class TailWait {
         this.openedNanos = scheduler.nanoTime();
     }
 
-    /** The tail of the state that it returns is still too long if there is no worker, if too many wait, or if settling is not getting on. */
+    /** The tail of the state that it returns is still too long if there is no worker, or if settling is not getting on. */
     TableState forRoom(TableState first, long instant) {
-        try {
-            return waiting.incrementAndGet() > MOST_WAITING ? first : awaitRoom(first, instant);
-        } finally {
-            waiting.decrementAndGet();
+        if (!isTooLong(first, instant)) {
+            return first;
         }
+        if (first.tail().log().through() == stalledAt) {
+            var unused = ask(instant);
+            return first;
+        }
+        TableState last = scheduler.idle(() -> awaitRoom(first, instant));
+        if (isTooLong(last, instant)) {
+            stalledAt = last.tail().log().through();
+        }
+        return last;
     }
 
     private TableState awaitRoom(TableState first, long instant) {
@@ -74,9 +80,12 @@ final class TailWait {
     }
 
     private boolean isTooLong(TableState state, long instant) {
-        return state.tail().keyCount() > mostKeys
-                && state.tail().unsettledBy(instant)
-                && state.tail().between(TableView.settledInstant(state), instant).stream()
+        return state.tail().unsettledBy(instant) && isTooLong(state.tail(), TableView.settledInstant(state), instant);
+    }
+
+    boolean isTooLong(Tail tail, long after, long through) {
+        return tail.keyCount() > mostKeys
+                && tail.between(after, through).stream()
                                 .mapToLong(TailCommit::keyCount)
                                 .sum()
                         > mostKeys;
@@ -84,7 +93,7 @@ final class TailWait {
 
     private synchronized CompletableFuture<Boolean> ask(long instant) {
         if (request.isDone()) {
-            request = scheduler.fork(() -> source.settle(instant, true));
+            request = scheduler.forAll(() -> scheduler.fork(() -> source.settle(instant, true)));
         }
         return request;
     }

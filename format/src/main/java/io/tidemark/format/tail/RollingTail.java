@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.Scheduler;
+import io.tidemark.core.StoreFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,9 +22,7 @@ public final class RollingTail {
     /** Settled writes stay this long, for readers that took their table state just before the settling. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
-    /** Once a load from nothing has taken this long, other readers are better served by another server. */
-    private static final Duration PATIENCE_WHEN_COLD = Duration.ofSeconds(2);
-
+    private static final Duration LOOK_INTERVAL = Duration.ofMillis(200);
     private static final Duration IDLE_AFTER = Duration.ofSeconds(5);
 
     private static final int MAX_KEYS_TO_MERGE_INLINE = 1 << 15;
@@ -37,7 +36,7 @@ public final class RollingTail {
 
     private record Floor(long instant, long seenAtNanos) {}
 
-    private record Extension(CompletableFuture<?> done, long startNanos, boolean cold) {}
+    private record Extension(CompletableFuture<?> done, boolean cold) {}
 
     private final TailLoader loader;
 
@@ -84,18 +83,26 @@ public final class RollingTail {
             if (now.through() >= through) {
                 return now.tail();
             }
-            Extension mine = new Extension(new CompletableFuture<>(), scheduler.nanoTime(), now.through() <= settled);
+            Extension mine = new Extension(new CompletableFuture<>(), now.through() <= settled);
             Extension theirs = extending.compareAndExchange(null, mine);
             if (theirs != null) {
                 await(theirs);
                 continue;
             }
+            StoreFault fault = null;
             try {
                 extend(settled, through, commits);
+            } catch (StoreFault e) {
+                fault = e;
+                throw e;
             } finally {
                 usedNanos = scheduler.nanoTime();
                 budget.set(this, current().keys());
                 extending.set(null);
+                // Otherwise those who wait would each try a long load in turn.
+                if (fault != null && mine.cold()) {
+                    mine.done().completeExceptionally(fault);
+                }
                 mine.done().complete(null);
             }
             merge();
@@ -117,15 +124,15 @@ public final class RollingTail {
     }
 
     private void await(Extension extension) {
-        if (!extension.cold()) {
-            scheduler.await(extension.done());
-            return;
+        if (extension.cold() && !scheduler.awaitDone(extension.done(), LOOK_INTERVAL)) {
+            scheduler.idle(() -> {
+                while (!scheduler.awaitDone(extension.done(), LOOK_INTERVAL)) {
+                    scheduler.betweenSteps();
+                }
+                return true;
+            });
         }
-        Duration left = PATIENCE_WHEN_COLD.minus(scheduler.since(extension.startNanos()));
-        if (left.isNegative() || !scheduler.awaitDone(extension.done(), left)) {
-            throw ErrorCode.UNAVAILABLE.error(
-                    "This server is still loading the table's unsettled keys. Try again, or ask another server.");
-        }
+        scheduler.await(extension.done());
     }
 
     public TailIndex current() {
@@ -180,7 +187,7 @@ public final class RollingTail {
 
     /** Lets go of all its keys, unless more are being loaded: those would then pass for the whole tail. */
     boolean tryForget() {
-        Extension pause = new Extension(new CompletableFuture<>(), scheduler.nanoTime(), false);
+        Extension pause = new Extension(new CompletableFuture<>(), false);
         if (!extending.compareAndSet(null, pause)) {
             return false;
         }

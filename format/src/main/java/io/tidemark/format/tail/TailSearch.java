@@ -2,6 +2,7 @@ package io.tidemark.format.tail;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.format.key.KeyHash;
+import io.tidemark.format.sort.Strides;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,84 +11,127 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the writes of real keys up to one instant: first by hash in memory, then confirmed in bulk from key sets. */
 public final class TailSearch {
+    /** A search of the store keeps every key that it is asked for, so of a longer one only the digest. */
+    private static final int MOST_BYTES_OF_A_KEPT_KEY = 64;
+
     private final TailIndex tail;
+
+    /** Set if no hash is in memory. */
+    private final @Nullable Consumer<List<TailHit>> inStore;
+
     private final WriteOrder through;
     private final KeySetReader keys;
     private final Scheduler scheduler;
 
     public TailSearch(TailIndex tail, long through, KeySetReader keys, Scheduler scheduler) {
+        this(tail, null, through, keys, scheduler);
+    }
+
+    TailSearch(
+            TailIndex tail,
+            @Nullable Consumer<List<TailHit>> inStore,
+            long through,
+            KeySetReader keys,
+            Scheduler scheduler) {
         this.tail = tail;
+        this.inStore = inStore;
         this.through = WriteOrder.endOf(through);
         this.keys = keys;
         this.scheduler = scheduler;
     }
 
+    /** The same search, made faster for this many keys if that is worth its set-up. */
+    public TailSearch forKeys(long count) {
+        return inStore == null && count > tail.keys() / 8
+                ? new TailSearch(tail.withFilter(Strides.UNBROKEN), through.instant(), keys, scheduler)
+                : this;
+    }
+
+    /** False only if no write has this hash. */
+    public boolean mayContain(long hash) {
+        return inStore != null || tail.mayContain(hash);
+    }
+
+    /** The same for each of many hashes, by its number. */
+    public IntPredicate candidates(long[] hashes) {
+        if (inStore != null) {
+            return unused -> true;
+        }
+        boolean[] marks = tail.candidates(hashes);
+        return number -> marks[number];
+    }
+
     /** Looks for the first write after a place of the key {@code bytes[start, end)}. */
     public @Nullable TailHit first(byte[] bytes, int start, int end, WriteOrder after) {
         long hash = KeyHash.of(bytes, start, end);
+        if (inStore != null) {
+            boolean digested = end - start > MOST_BYTES_OF_A_KEPT_KEY;
+            byte[] key = digested ? KeySetFormat.digestOf(bytes, start, end) : Arrays.copyOfRange(bytes, start, end);
+            return new TailHit(key, digested, hash, after, through, false, null);
+        }
         TailEntry entry = tail.mayContain(hash) ? tail.first(hash, after, through) : null;
-        return entry == null ? null : new TailHit(Arrays.copyOfRange(bytes, start, end), after, false, entry);
+        return entry == null
+                ? null
+                : new TailHit(Arrays.copyOfRange(bytes, start, end), false, hash, after, through, false, entry);
     }
 
     /** Looks for the latest write of the key, if it lies after a place. */
     public @Nullable TailHit last(byte[] key, WriteOrder after) {
-        TailEntry entry = lastOfHash(key, after);
-        return entry == null ? null : new TailHit(key, after, true, entry);
+        long hash = KeyHash.of(key);
+        TailEntry entry = tail.last(hash, after, through);
+        return entry == null && inStore == null ? null : new TailHit(key, false, hash, after, through, true, entry);
     }
 
-    /** The same for a caller that compares the keys itself. */
+    /** The same for a caller that compares the keys itself. It looks only in memory, so null proves nothing. */
     public @Nullable TailEntry lastOfHash(byte[] key, WriteOrder after) {
         return tail.last(KeyHash.of(key), after, through);
     }
 
     /** Compares real keys, with few reads of each key set, and steps past writes that only share a hash. */
     public void confirm(List<TailHit> hits) {
-        List<TailHit> open = hits;
+        List<TailHit> open = inStore == null ? hits : withNextCandidates(hits);
         while (!open.isEmpty()) {
             compareKeys(open);
-            List<TailHit> collided = new ArrayList<>();
-            for (TailHit hit : open) {
-                TailEntry next = hit.confirmed ? null : nextCandidate(hit);
-                if (next != null) {
-                    hit.entry = next;
-                    collided.add(hit);
-                }
-            }
-            open = collided;
+            open = withNextCandidates(
+                    open.stream().filter(hit -> !hit.hasCandidate()).toList());
         }
+    }
+
+    private List<TailHit> withNextCandidates(List<TailHit> hits) {
+        if (hits.isEmpty()) {
+            return hits;
+        }
+        if (inStore == null) {
+            hits.forEach(hit -> hit.seekIn(tail));
+        } else {
+            inStore.accept(hits);
+        }
+        return hits.stream().filter(TailHit::hasCandidate).toList();
     }
 
     private void compareKeys(List<TailHit> hits) {
         Map<PartKeys, List<TailHit>> byPart = new LinkedHashMap<>();
         for (TailHit hit : hits) {
-            byPart.computeIfAbsent(hit.entry.part(), part -> new ArrayList<>()).add(hit);
+            byPart.computeIfAbsent(hit.candidate().part(), part -> new ArrayList<>())
+                    .add(hit);
         }
         Map<PartKeys, int[]> positions = new LinkedHashMap<>();
         byPart.forEach((part, ofPart) -> {
-            ofPart.sort(Comparator.comparingInt(hit -> hit.entry.position()));
+            ofPart.sort(Comparator.comparingInt(hit -> hit.candidate().position()));
             positions.put(
-                    part, ofPart.stream().mapToInt(hit -> hit.entry.position()).toArray());
+                    part,
+                    ofPart.stream().mapToInt(hit -> hit.candidate().position()).toArray());
         });
         Map<PartKeys, List<byte[]>> real = keys.keys(positions, scheduler);
         byPart.forEach((part, ofPart) -> {
             Iterator<byte[]> written = Objects.requireNonNull(real.get(part)).iterator();
-            ofPart.forEach(hit -> hit.confirmed = Arrays.equals(written.next(), asStored(hit.key, part)));
+            ofPart.forEach(hit -> hit.compareWith(written.next()));
         });
-    }
-
-    private static byte[] asStored(byte[] key, PartKeys part) {
-        return part.keys().digested() ? KeySetFormat.digestOf(key, 0, key.length) : key;
-    }
-
-    private @Nullable TailEntry nextCandidate(TailHit hit) {
-        long hash = KeyHash.of(hit.key);
-        WriteOrder tried = hit.entry.order();
-        return hit.wantsLatest
-                ? tail.last(hash, hit.after, new WriteOrder(tried.instant(), tried.part(), tried.position() - 1))
-                : tail.first(hash, tried, through);
     }
 }

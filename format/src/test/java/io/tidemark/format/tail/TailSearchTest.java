@@ -3,6 +3,7 @@ package io.tidemark.format.tail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Heap;
@@ -31,6 +32,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -76,6 +78,49 @@ class TailSearchTest {
                 check(probe == 0 ? tail.withFilter(Strides.UNBROKEN) : tail, randomKey(random), after, through);
             }
         }
+    }
+
+    @Test
+    void readersThatShareAPassOverTheStoreFindTheSameWritesAsAModel() {
+        Random random = new Random(1);
+        Supplier<String> keys = () -> randomKey(random).repeat(random.nextBoolean() ? 1 : 20);
+        for (long instant = 1; instant <= 20; instant++) {
+            for (int part = 0; part < 1 + instant % 2; part++) {
+                write(
+                        instant,
+                        part,
+                        Stream.generate(keys).limit(random.nextInt(700)).toList());
+            }
+        }
+        StoredTail stored = new StoredTail(keySets, scheduler);
+        List<Runnable> probes = new ArrayList<>();
+        for (int probe = 0; probe < 1000; probe++) {
+            long through = random.nextLong(1, 21);
+            WriteOrder after = new WriteOrder(random.nextLong(1, 21), random.nextInt(2), random.nextInt(700));
+            String key = keys.get();
+            probes.add(() -> check(stored.search(between(0, through), through), key, after, through));
+        }
+
+        scheduler.map(probes, 16, probe -> {
+            probe.run();
+            return true;
+        });
+    }
+
+    @Test
+    void aKeySetThatIsGoneFailsOnlyTheReadersThatNeedIt() {
+        write(1, 0, List.of("a"));
+        write(2, 0, List.of("a"));
+        store.delete(List.of(parts.get(0).keys().slice().location()));
+        StoredTail stored = new StoredTail(keySets, scheduler);
+
+        scheduler.map(IntStream.range(0, 200).map(i -> i % 2).boxed().toList(), 16, after -> {
+            Throwable failure =
+                    catchThrowable(() -> check(stored.search(between(after, 2), 2), "a", WriteOrder.endOf(after), 2));
+            return after == 0
+                    ? assertThat(failure).isInstanceOf(DamagedObjectException.class)
+                    : assertThat(failure).isEqualTo(null);
+        });
     }
 
     @Test
@@ -126,7 +171,7 @@ class TailSearchTest {
     }
 
     @Test
-    void aSlowFirstLoadTurnsOthersAwayAndIsNotRepeatedOnceSettlingHasOvertakenIt() {
+    void othersWaitForASlowFirstLoadWhichIsNotRepeatedOnceSettlingHasOvertakenIt() {
         LongStream.rangeClosed(1, 3).forEach(instant -> write(instant, 0, List.of("a")));
         RollingTail rolling = new RollingTail(loader, scheduler);
         CompletableFuture<?> begun = new CompletableFuture<>();
@@ -142,15 +187,20 @@ class TailSearchTest {
         scheduler.await(begun);
 
         // These also tell the tail that instant 2 is settled, and it lets go of that after its grace.
+        List<CompletableFuture<TailIndex>> others = new ArrayList<>();
         for (int i = 0; i < 3; i++) {
-            assertThatThrownBy(() -> rolling.covering(2, 3, slow)).hasMessageContaining("still loading");
+            others.add(scheduler.fork(() -> rolling.covering(2, 3, slow)));
         }
-        scheduler.sleep(Duration.ofMillis(2100));
-        assertThatThrownBy(() -> rolling.covering(2, 3, slow)).hasMessageContaining("still loading");
+        for (int grace = 0; grace < 2; grace++) {
+            rolling.covering(2, 2, slow);
+            scheduler.sleep(Duration.ofMillis(2100));
+            rolling.covering(2, 2, slow);
+        }
+        assertThat(others).noneMatch(CompletableFuture::isDone);
         mayEnd.complete(null);
 
         assertThat(scheduler.await(first)).isNull();
-        check(rolling.covering(2, 3, slow), "a", WriteOrder.endOf(2), 3);
+        others.forEach(other -> check(scheduler.await(other), "a", WriteOrder.endOf(2), 3));
         assertThat(loads).hasValue(1);
     }
 
@@ -227,8 +277,11 @@ class TailSearchTest {
     }
 
     private void check(TailIndex tail, String text, WriteOrder after, long through) {
+        check(new TailSearch(tail, through, keySets, scheduler), text, after, through);
+    }
+
+    private void check(TailSearch search, String text, WriteOrder after, long through) {
         byte[] key = text.getBytes(UTF_8);
-        TailSearch search = new TailSearch(tail, through, keySets, scheduler);
         List<WriteOrder> expected = model.getOrDefault(text, new TreeSet<>()).tailSet(after, false).stream()
                 .filter(write -> write.instant() <= through)
                 .toList();

@@ -1,6 +1,8 @@
 package io.tidemark.node.api;
 
+import io.tidemark.core.Requester;
 import io.tidemark.core.Scheduler;
+import io.tidemark.node.http.Exchange;
 import io.tidemark.node.http.Lane;
 import io.tidemark.node.http.Route;
 import java.util.List;
@@ -9,6 +11,24 @@ import java.util.Set;
 /** Holds lookups, scans and plans to a share of the cores once they prove large, and ends them when their caller leaves. */
 public final class BoundedReads {
     private static final Set<Lane> OF_READS = Set.of(Lane.LOOKUP, Lane.SCAN, Lane.CATALOG);
+
+    private record Reader(Exchange exchange) implements Requester {
+        /** Once bytes have gone out, a failed write tells that the caller has left. */
+        @Override
+        public boolean isWaiting() {
+            return exchange.replyHasBegun() || exchange.clientWaiting();
+        }
+
+        @Override
+        public void stepAside() {
+            exchange.stepAside();
+        }
+
+        @Override
+        public Scheduler.Bound lendMemory() {
+            return exchange.lendMemory()::run;
+        }
+    }
 
     private BoundedReads() {}
 
@@ -20,8 +40,7 @@ public final class BoundedReads {
 
     private static Route bounded(Route route, Scheduler scheduler) {
         return route.running(exchange -> {
-            // Once rows are going out, a failed write tells that the caller has left.
-            try (var _ = scheduler.bound(() -> exchange.bytesStreamed() > 0 || exchange.clientWaiting())) {
+            try (var _ = scheduler.bound(new Reader(exchange))) {
                 route.action().handle(exchange);
             }
         });

@@ -7,6 +7,7 @@ import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +23,9 @@ final class Admission {
     /** Long enough to ride out a burst, and short enough that a client soon tries another server. */
     static final Duration PATIENCE = Duration.ofMillis(500);
 
+    /** Reads that have left their lanes to wait for a table's backlog. Each has a thread. */
+    static final int MOST_ASIDE = 4096;
+
     /** Below this a request's place in its lane is limit enough, so uploads never hold up a commit or a lookup. */
     private static final long FREE_BYTES = 64 << 10;
 
@@ -34,6 +38,7 @@ final class Admission {
     private record Occupancy(Places places, Set<Ticket> holders) {}
 
     private final Map<Lane, Occupancy> lanes = new EnumMap<>(Lane.class);
+    private final Occupancy aside = new Occupancy(new Places(MOST_ASIDE), ConcurrentHashMap.newKeySet());
     private final Heap heap;
     private final RequestClaims memory;
     private volatile long noneStalledNanos = System.nanoTime();
@@ -107,7 +112,7 @@ final class Admission {
 
         private final Lane lane;
         private final HeapAccount bodies;
-        private final Occupancy occupancy;
+        private Occupancy occupancy;
         private final Runnable cut;
 
         /** By account, including what has since been moved to the slow clients'. */
@@ -191,6 +196,21 @@ final class Admission {
             }
         }
 
+        /** With no room there, it keeps its place. */
+        void stepAside() {
+            if (!aside.holders().contains(this) && aside.places().tryTake()) {
+                leavePlace();
+                occupancy = aside;
+                aside.holders().add(this);
+            }
+        }
+
+        Runnable lend(List<HeapAccount> accounts, Duration patience) {
+            long[] before = granted.clone();
+            accounts.forEach(this::release);
+            return () -> accounts.forEach(account -> reserve(account, before[account.ordinal()], patience));
+        }
+
         void release(HeapAccount account) {
             if (granted[account.ordinal()] > 0) {
                 granted[account.ordinal()] = 0;
@@ -203,6 +223,10 @@ final class Admission {
             if (hasClaimed) {
                 memory.releaseAll(this);
             }
+            leavePlace();
+        }
+
+        private void leavePlace() {
             occupancy.holders().remove(this);
             occupancy.places().giveBack();
         }

@@ -180,6 +180,23 @@ public final class Exchange {
         ticket.allowAnswer(bytes, patience());
     }
 
+    /** Exchanges its place in its lane for one among the reads that wait for a backlog. */
+    public void stepAside() {
+        ticket.stepAside();
+    }
+
+    /** Gives back what was reserved for reading, unless rows are being sent. The result takes it again. */
+    public Runnable lendMemory() {
+        return replyHasBegun()
+                ? () -> {}
+                : ticket.lend(List.of(HeapAccount.SEARCHES, HeapAccount.LARGE_READS), PATIENCE_ONCE_BEGUN);
+    }
+
+    /** Whether any of it has been sent, and not only written. */
+    public boolean replyHasBegun() {
+        return response.isCommitted();
+    }
+
     private Duration patience() {
         return response.isCommitted() ? PATIENCE_ONCE_BEGUN : Admission.PATIENCE;
     }

@@ -41,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
         }
         // There is a thread for every place in every lane, so a request is refused, never left in a queue.
         int places = Arrays.stream(Lane.values()).mapToInt(Lane::maxConcurrent).sum();
-        QueuedThreadPool threads = new QueuedThreadPool(places + SPARE_THREADS);
+        QueuedThreadPool threads = new QueuedThreadPool(places + Admission.MOST_ASIDE + SPARE_THREADS);
         threads.setName("http");
         threads.setDaemon(true);
         threads.setStopTimeout(STOP_TIMEOUT.toMillis() / 4);

@@ -419,8 +419,31 @@ class HttpServerTest {
     }
 
     @Test
-    void aReadWithNothingToSendEndsWhenItsCallerLeaves() throws Exception {
-        Route silent = Route.of("GET", "/silent", Lane.SCAN, _ -> {
+    void readsThatWaitForABacklogLeaveTheirPlacesAndMemoryToOthers() throws Exception {
+        Route waiting = Route.json("POST", "/waiting", Lane.SCAN, exchange -> {
+            exchange.reserveMemory(HeapAccount.LARGE_READS, 10L * MEMORY_BUDGET);
+            return scheduler.idle(this::hold);
+        });
+        server.serve(BoundedReads.among(List.of(waiting), scheduler));
+
+        List<Socket> callers = stall(Lane.SCAN.maxConcurrent() + 2, "POST /waiting HTTP/1.1", "Content-Length: 0");
+        release.complete(true);
+
+        for (Socket caller : callers) {
+            try (caller) {
+                assertThat(caller.getInputStream().readNBytes(12))
+                        .asString(StandardCharsets.UTF_8)
+                        .endsWith("200");
+            }
+        }
+    }
+
+    /** Arrow writes its schema before any row, and that is held back. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aReadWithNothingToSendEndsWhenItsCallerLeaves(int heldBytes) throws Exception {
+        Route silent = Route.of("GET", "/silent", Lane.SCAN, exchange -> {
+            exchange.stream("text/csv").write(new byte[heldBytes]);
             entered.release();
             try {
                 while (!release.isDone()) {

@@ -134,7 +134,7 @@ final class Mutations {
                     "hash-delete",
                     "A hash hit is confirmed before its row is deleted",
                     "Let any write with the same hash supersede a row",
-                    new Edit("TailSearch", "Arrays.equals(written.next(), asStored(hit.key, part))", "true")),
+                    new Edit("TailHit", "confirmed = Arrays.equals(", "confirmed = true || Arrays.equals(")),
             new Mutation(
                     "backfill-retained",
                     "The backfill indexes files that only older instants need",

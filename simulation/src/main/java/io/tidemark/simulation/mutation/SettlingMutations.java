@@ -78,6 +78,11 @@ final class SettlingMutations {
                     "Take such a row for live",
                     new Edit("FileCheck", " || doubts.containsKey(position)", "")),
             new Mutation(
+                    "stored-tail",
+                    "A read searches the stored keys of a tail that is too long to hold",
+                    "Go by the keys in memory",
+                    new Edit("TailSearch", "inStore.accept(hits);", "")),
+            new Mutation(
                     "untouched-hit",
                     "A count reads the key of a row whose hash the tail has",
                     "Take every row of a probed run for untouched",

@@ -77,7 +77,7 @@ class ProgressTest {
     }
 
     @Test
-    void onlySomeOfOneTablesReadsWaitForSettling() {
+    void noneOfManyReadsIsRefusedWhileABacklogDrains() {
         Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL, story -> {
             Hold round = story.hold(WORKER_READS);
             story.write(rows(0, 10));
@@ -89,9 +89,8 @@ class ProgressTest {
                     .toList();
             story.client.process().sleep(Duration.ofSeconds(3));
 
-            assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeBetween(1, 32);
             round.release();
-            reads.forEach(story::outcomeOf);
+            assertThat(reads).allMatch(story::outcomeOf);
         });
     }
 

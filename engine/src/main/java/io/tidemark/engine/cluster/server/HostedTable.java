@@ -396,10 +396,11 @@ final class HostedTable implements TableSource {
         }
         boolean here = leader.url().isEmpty() || leader.url().equals(host.url());
         String author = Author.current();
-        CompletableFuture<R> outcome = scheduler.fork(() -> here
+        // As one that is forwarded, it may outlive its caller.
+        CompletableFuture<R> outcome = scheduler.forAll(() -> scheduler.fork(() -> here
                 ? executeHere(command, author)
                 : new Message.Forward(id, Smile.write(command), author)
-                        .send(host.node().transport(), leader.url(), command.timeout(), command.replyType()));
+                        .send(host.node().transport(), leader.url(), command.timeout(), command.replyType())));
         // A frozen sequencer never replies, so its successor's fence ends the wait.
         while (!scheduler.awaitDone(outcome, CHECK_INTERVAL)) {
             if (!inTime.getAsBoolean() || !timeline.known().state().leader().equals(leader)) {

@@ -28,7 +28,7 @@ final class WakeRequest {
         if (home.equals(host.url())) {
             callHere();
         } else if (call(HOMES_TURN)) {
-            scheduler.start(() -> {
+            scheduler.startForAll(() -> {
                 try {
                     new Message.Wake(tableId).send(host.node().transport(), home, HOMES_TURN, Boolean.class);
                 } catch (TidemarkException away) {
@@ -63,7 +63,7 @@ final class WakeRequest {
             }
             ownTurnNanos = turn;
         }
-        scheduler.start(onCall);
+        scheduler.startForAll(onCall);
         return true;
     }
 }

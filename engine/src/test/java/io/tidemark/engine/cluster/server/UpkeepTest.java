@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
-import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.Transport;
@@ -380,16 +379,17 @@ class UpkeepTest {
     }
 
     @Test
-    void aTailThatOutgrowsItsMemoryTurnsReadersAwayUntilAWorkerComes() {
+    void aTailThatOutgrowsItsMemoryIsReadFromTheStoreUntilAWorkerComes() {
         settings = settings.with(Map.of("tail_heap_keys", String.valueOf(3 * ROWS_PER_COMMIT)));
         Server server = startWithCommits(4, Retention.DEFAULT);
-        assertThatThrownBy(() -> scan(server)).hasMessageContaining("Check that it has workers");
+        assertThat(scan(server)).isEqualTo(model);
 
         startWorkers(1);
 
-        await().atMost(PATIENCE)
-                .ignoreException(TidemarkException.class)
-                .until(() -> scan(server).equals(model));
+        await().atMost(PATIENCE).until(() -> {
+            assertThat(scan(server)).isEqualTo(model);
+            return server.table("t").tail().keyCount() <= 3 * ROWS_PER_COMMIT;
+        });
     }
 
     @Test
