@@ -150,7 +150,7 @@ class CommitBudgetTest {
     void anIcebergAppendAlsoReadsItsManifestsAndCopiesItsFileWithinTheStore() {
         onATable(server -> {
             JsonNode append = appendTo(server.table("t"));
-            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, true, false);
+            Sender sender = new Sender(Caller.PRESENT, Cookies.of(Map.of()), true, true, false, 0);
 
             long trips = roundTrips(() -> new TableCommitter(node, server, policy).commit("t", append, sender));
 
