@@ -174,6 +174,26 @@
   </build>
 
   <profiles>
+    <!-- Runs tests against the classes of one of the simulation's mutations. -->
+    <profile>
+      <id>patched</id>
+      <activation>
+        <property>
+          <name>tidemark.patch</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <classesDirectory>${tidemark.patch}</classesDirectory>
+              <additionalClasspathElements>${project.build.outputDirectory}</additionalClasspathElements>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. -->
     <profile>
       <id>checks</id>

@@ -185,6 +185,15 @@ class RepairTest {
             Files.delete(list);
         }
         assertThat(site.shell.ok(purge).out()).contains("lost or damaged");
+
+        List<Path> witnesses = Site.objects(folder.resolve("store/witness/@released"), "");
+        for (Path witness : witnesses) {
+            Files.delete(witness);
+        }
+        assertThat(site.shell.ok(purge).out()).contains("is lost", "waived-1");
+
+        Files.createFile(witnesses.getFirst().resolveSibling("waived-1"));
+        assertThat(site.shell.ok(purge).out()).doesNotContain("lost");
     }
 
     @Test

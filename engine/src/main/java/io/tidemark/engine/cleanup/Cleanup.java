@@ -192,11 +192,11 @@ public final class Cleanup {
                     .toList();
             term.lifetime()
                     .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
-            new ReleasedFiles(term.node(), state.paths()).add(state, expiring);
+            int list = new ReleasedFiles(term.node(), state.paths()).add(state, expiring, term.state());
             listings.expect(state, expiring);
             term.scheduler()
                     .await(term.sequencer()
-                            .submit(new Cleaned(horizon, voidBefore, files, List.of()), effort.patience()));
+                            .submit(new Cleaned(horizon, voidBefore, files, List.of(), list), effort.patience()));
         }
     }
 

@@ -1,5 +1,8 @@
 package io.tidemark.engine.cleanup;
 
+import java.util.BitSet;
+import io.tidemark.timeline.state.HeaderNote;
+import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers the files outside the store that compaction has replaced. They are their owner's to delete, and hold
  * erased rows until then. There is no end to them, so they are kept beside the table's state and not in it.
  *
- * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows"}], "versions"?}))
+ * <pre>released/FIRST-ID = envelope("TMRF", 1, smile({"files": [{"location", "deadRows", "wholeAt"?}], "versions"?, "number"?}))
  * witness/@released/TABLE/FIRST-ID   empty; such a list was written
  * </pre>
  *
@@ -47,21 +50,37 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     /** A path from its first folder that is named for a value. */
     private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);
 
-    private static final String VEIL = "/tidemark-veiled-";
+    private static final String WAIVED = "waived-";
+ private static final String VEIL = "/tidemark-veiled-";
 
-    /** @param deadRows when it was replaced. On a keyed table, others may have died since. */
-    record Released(String location, int deadRows) {}
+    /**
+     * @param deadRows when it was replaced. Others may have died since.
+     * @param wholeAt an instant by which none of its rows had been erased, or 0
+     */
+    record Released(String location, int deadRows, @Since(Cleaned.LISTS_LEVEL) long wholeAt) {
+        Released at(String other) {
+            return new Released(other, deadRows, wholeAt);
+        }
 
-    /** @param versions of all the files that left, whether or not they hold erased rows */
+        boolean mayHoldErasedRows(TableState state) {
+            return wholeAt == 0 || hasDeletedAfter(wholeAt, state);
+        }
+    }
+
+    /**
+     * @param versions of all the files that left, whether or not they hold erased rows
+     * @param number as in {@link Cleaned}
+     */
     record Stored(
             List<Released> files,
-            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions) {}
+            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions, @Since(Cleaned.LISTS_LEVEL) int number) {}
 
-    /** Call it before the record that makes the state forget them. */
-    void add(TableState state, List<DataFile> expiring) {
+    /** Call it before the record that makes the state forget them. Returns the list's number, for that record. */
+    int add(TableState state, List<DataFile> expiring, TableState latest) {
+        boolean listsAll = state.following() == null && state.header().level() >= Cleaned.LISTS_LEVEL;
         List<Released> files = expiring.stream()
-                .filter(file -> file.source().outsideStore() && mayHoldErasedRows(state, file))
-                .map(file -> new Released(file.source().location(), file.deadRows()))
+ .filter(file -> file.source().outsideStore() && (listsAll || mayHoldErasedRows(state, file)))
+ .map(file -> new Released(file.source().location(), file.deadRows(), mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
                 .toList();
         List<FileVersion> versions = expiring.stream()
                 .filter(file -> file.source().outsideStore()
@@ -69,7 +88,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                         && state.header().level() >= FileVersion.FEATURE_LEVEL)
                 .map(file -> FileVersion.of(file.source()))
                 .toList();
-        if (!files.isEmpty() || !versions.isEmpty()) {
+        int number = listsAll && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
+ if (!files.isEmpty() || !versions.isEmpty()) {
             String name = String.format(
                     Locale.ROOT,
                     "%016d-%s",
@@ -78,16 +98,34 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             node.store()
                     .put(
                             paths.released() + name,
-                            FORMAT.seal(Smile.write(new Stored(files, versions.isEmpty() ? null : versions))));
+                            FORMAT.seal(Smile.write(new Stored(files, versions.isEmpty() ? null : versions, number))));
             node.store().put(witnessOf(paths.released() + name), new byte[0]);
         }
+        return number;
+    }
+
+    private static int lastNumberIn(TableState state) {
+        return HeaderNote.RELEASED_LISTS.in(state.header()).orElse(0);
+    }
+
+    /** If a list is gone with its witness, the object that an operator creates to do without it. */
+    Optional<String> missingWaiver(TableState state) {
+        BitSet missing = new BitSet();
+        missing.set(1, lastNumberIn(state) + 1);
+        lists().stream().flatMap(this::storedOrItsSuccessor).forEach(stored -> missing.clear(stored.number()));
+        return Optional.of(witnessFolder(paths) + WAIVED + (missing.length() - 1))
+                .filter(waiver -> !missing.isEmpty() && node.store().stat(waiver).isEmpty());
+    }
+
+    private static boolean hasDeletedAfter(long instant, TableState state) {
+        return HeaderNote.LAST_DELETION.in(state.header()).orElse(0L) > instant;
     }
 
     /** For taken files of which the state knows nothing, such as those with no rows. */
     public void addVersions(TableState state, List<FileVersion> versions) {
         if (!versions.isEmpty() && state.header().level() >= FileVersion.FEATURE_LEVEL) {
             String list = paths.released() + node.scheduler().uniqueName() + "-versions";
-            node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions))));
+            node.store().put(list, FORMAT.seal(Smile.write(new Stored(List.of(), versions, 0))));
         }
     }
 
@@ -116,8 +154,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     }
 
     private List<String> witnesses() {
-        return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
-                .map(ObjectInfo::location)
+        return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream().map(ObjectInfo::location).filter(location -> !location.startsWith(witnessFolder(paths) + WAIVED))
                 .toList();
     }
 
@@ -138,16 +175,17 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         // Once the event has expired, nothing shows that it was no deletion.
         Event removal = state.history().get(replaced.removedAt());
         return state.schema().keyed()
-                || replaced.deadRows() > 0
+                || replaced.deadRows() > 0 || hasDeletedAfter(replaced.removedAt(), state)
                 || removal == null
                 || removal.kind() == Event.Kind.DELETE;
     }
 
-    /** Those that still exist, oldest first. It reads one list at a time, and may give a file twice. */
-    Stream<Released> remaining() {
+    /** Those that still exist and may hold erased rows, oldest first. It reads one list at a time, and may give a file twice. */
+    Stream<Released> remaining(TableState state) {
         Map<String, Map<String, String>> lakes = new HashMap<>();
-        return lists().stream().flatMap(this::readOrItsSuccessor).flatMap(files -> {
-            Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
+        return lists().stream().flatMap(this::readOrItsSuccessor).flatMap(all -> {
+ List<Released> files = all.stream().filter(file -> file.mayHoldErasedRows(state)).toList();
+ Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
             return files.stream()
                     .flatMap(file -> isVeiled(file)
                             ? unveil(file, lakes).stream()
@@ -207,7 +245,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             List<Released> veiled = veilingAbsent(files);
             if (!veiled.equals(files)) {
                 String successor = firstIdOf(list) + node.scheduler().uniqueName();
-                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled, stored.versions()))));
+                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled, stored.versions(), stored.number()))));
                 if (read(successor).map(Stored::files).equals(Optional.of(veiled))) {
                     node.store().delete(List.of(list));
                 }
@@ -219,7 +257,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         Set<String> present = present(files.stream().filter(ReleasedFiles::hasValues));
         return files.stream()
                 .map(file -> hasValues(file) && !present.contains(file.location())
-                        ? new Released(veil(file.location()), file.deadRows())
+                        ? file.at(veil(file.location()))
                         : file)
                 .toList();
     }
@@ -247,7 +285,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         String folder = file.location().substring(0, file.location().lastIndexOf('/') + 1);
         Map<String, String> lake = lakes.computeIfAbsent(folder, this::filesByVeil);
         return Optional.ofNullable(lake.getOrDefault(file.location(), lake.get(folder)))
-                .map(location -> new Released(location, file.deadRows()));
+                .map(file::at);
     }
 
     /** A folder that cannot be listed stands for its files. */
@@ -295,7 +333,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         } catch (MissingObjectException replaced) {
             return Optional.empty();
         } catch (DamagedObjectException damage) {
-            return Optional.of(new Stored(List.of(), null));
+            return Optional.of(new Stored(List.of(), null, 0));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.NamedObjects;
@@ -125,7 +126,7 @@ public record Unerased(NodeContext node, TableState state) {
     /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
         return joined(List.of(
-                this::unsettled, () -> dataFiles(true), this::released, this::lostLists, this::unlistedImports));
+                this::unsettled, () -> dataFiles(true), this::released, this::lostLists, this::unwitnessedLosses, this::unlistedImports));
     }
 
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
@@ -185,7 +186,7 @@ public record Unerased(NodeContext node, TableState state) {
         FilesByLocation inTable = new FilesByLocation(state.files(), FileQuery.with(FileTrait.OUTSIDE_STORE));
         Set<String> seen = new HashSet<>();
         return new ReleasedFiles(node, state.paths())
-                .remaining()
+                .remaining(state)
                 .filter(file -> !inTable.has(file.location()) && seen.add(file.location()))
                 .map(file -> file.location().endsWith("/")
                         ? holder(
@@ -211,6 +212,14 @@ public record Unerased(NodeContext node, TableState state) {
                                 "a list of replaced imported files in "
                                         + state.paths().released()
                                         + " is lost or damaged: restore it, or look for those originals yourself and then delete this object"));
+    }
+
+    private Stream<Holder> unwitnessedLosses() {
+        ReleasedFiles released = new ReleasedFiles(node, state.paths());
+        return released.missingWaiver(state).filter(_ -> released.lost().findAny().isEmpty()).stream()
+                .map(waiver -> holder(waiver, Reason.UNLISTED_IMPORTS, 0,
+                        "a list of replaced imported files in " + state.paths().released()
+                                + " is lost: restore it, or look for those originals yourself and then create this object"));
     }
 
     private Stream<Holder> unsettled() {
@@ -255,7 +264,7 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Optional<Holder> judge(String location, Garbage garbage) {
         TablePaths paths = state.paths();
-        if (location.startsWith(paths.ages())) {
+        if (location.startsWith(paths.ages()) || MapNames.isOfARetainedFile(state, location)) {
             return Optional.empty();
         }
         if (location.startsWith(paths.plans())) {
@@ -278,7 +287,7 @@ public record Unerased(NodeContext node, TableState state) {
                     .filter(_ -> garbage.cannotBeAdded(location)
                             && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
         }
-        boolean cleaned = location.startsWith(paths.incoming())
+        boolean cleaned = location.startsWith(paths.incoming()) || location.startsWith(paths.maps())
                 || paths.pinOf(location).isPresent()
                 || paths.uploadOf(location).isPresent();
         return Optional.of(holder(

@@ -58,12 +58,11 @@ public final class MapNames {
                                 : store.listAfter(folder, some.getLast().location(), LISTED_AT_ONCE))
                 .flatMap(List::stream)
                 .map(ObjectInfo::location)
-                .filter(location -> {
-                    Matcher id = FILE_ID.matcher(location);
-                    return !(id.find()
-                            && state.file(Long.parseLong(id.group(1))) instanceof DataFile file
-                            && location.equals(of(state, file)));
-                })
-                .toList();
+                .filter(location -> !isOfARetainedFile(state, location)).toList();
+    }
+
+    public static boolean isOfARetainedFile(TableState state, String location) {
+        Matcher id = FILE_ID.matcher(location);
+        return id.find() && state.file(Long.parseLong(id.group(1))) instanceof DataFile file && location.equals(of(state, file));
     }
 }

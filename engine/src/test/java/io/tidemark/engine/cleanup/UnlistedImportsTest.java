@@ -1,5 +1,12 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.lookup.MapNames;
+import java.util.Objects;
+import java.util.Map;
+import io.tidemark.format.part.Part;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.core.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -46,6 +53,21 @@ class UnlistedImportsTest {
         assertThat(reasons(first, List.of("file:///lake/a.parquet"))).containsExactly(Unerased.Reason.UNLISTED_IMPORTS);
         assertThat(reasons(first, List.of())).isEmpty();
         assertThat(reasons(today, List.of("incoming/id/data/a.parquet"))).isEmpty();
+    }
+
+    @Test
+    void aMapOfAFileInUseIsNotNamed() {
+        TableHeader header = new TableHeader("id", "t", Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()), Retention.DEFAULT, false).atLevel(FeatureLevel.NEWEST);
+        ParquetSource file = new ParquetSource("file:///lake/a.parquet", 1 << 30, "etag", 9, 0, 9, Binding.BY_FIELD_ID);
+        Committed commit = new Committed(new Ledger.Claim("r", List.of(), List.of(file.location())), List.of(new Part(file, null, Map.of())), false);
+        TableState state = StateMachine.apply(StateMachine.apply(TableState.UNBORN, new TableCreated(header), 0), commit, 0);
+        String stray = state.paths().maps() + "00-7";
+        node.store().put(Objects.requireNonNull(MapNames.of(state, Objects.requireNonNull(state.file(0)))), new byte[1]);
+        node.store().put(stray, new byte[1]);
+
+        assertThat(new Unerased(node, state).all(false)).filteredOn(holder -> holder.uri().contains("/maps/"))
+                .singleElement()
+                .matches(holder -> holder.uri().endsWith(stray) && holder.advice().startsWith("cleanup"));
     }
 
     private List<Unerased.Reason> reasons(Retention retention, List<String> filesThatHaveLeft) {

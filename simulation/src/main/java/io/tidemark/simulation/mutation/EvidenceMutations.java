@@ -75,7 +75,7 @@ final class EvidenceMutations {
                     "repair-may-pass",
                     "A plain repair replaces no vector that the store only fails to give",
                     "Replace it, and expire the instants before",
-                    new Edit("LossInquiry", "ReadFaults::mayComeBack", "_ -> false")),
+                    new Edit("LossInquiry", "ReadFaults::mayComeBack", "_ -> false")).shownBy("UnreadableObjectTest#aPlainRepairExpiresNothing*"),
             new Mutation(
                     "instant-age",
                     "An instant expires only after its retention has passed on monotonic clocks",

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.mutation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,14 +8,19 @@ import java.util.stream.Stream;
  * The product with one rule taken out.
  *
  * @param groundwork takes out whatever else keeps the rule from being needed, and must do no harm by itself
+ * @param test the scripted test that notices, for a fault that random runs do not have
  */
-record Mutation(String name, String rule, String change, List<Edit> edits, List<Edit> groundwork) {
+record Mutation(String name, String rule, String change, List<Edit> edits, List<Edit> groundwork, @Nullable String test) {
     Mutation(String name, String rule, String change, Edit... edits) {
-        this(name, rule, change, List.of(edits), List.of());
+        this(name, rule, change, List.of(edits), List.of(), null);
     }
 
     Mutation after(Edit... groundwork) {
-        return new Mutation(name, rule, change, edits, List.of(groundwork));
+        return new Mutation(name, rule, change, edits, List.of(groundwork), test);
+    }
+
+    Mutation shownBy(String scripted) {
+        return new Mutation(name, rule, change, edits, groundwork, scripted);
     }
 
     List<Edit> allEdits() {

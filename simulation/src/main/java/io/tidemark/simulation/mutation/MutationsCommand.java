@@ -1,5 +1,6 @@
 package io.tidemark.simulation.mutation;
 
+import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +25,11 @@ public final class MutationsCommand implements Callable<Integer> {
     private static final int MOST_SYMPTOM_CHARACTERS = 110;
     private static final Pattern FAILURE = Pattern.compile("Seed ([0-9]+) failed: (.*)");
 
-    private record Finding(Mutation mutation, boolean caught, String seed, String symptom) {}
+    private static final Pattern FAILED_TEST = Pattern.compile("ERROR]   (\\w+Test\\.[\\w:]+)");
+
+ private final Path checkout = Path.of(System.getProperty("tidemark.home", "."));
+
+ private record Finding(Mutation mutation, boolean caught, String seed, String symptom) {}
 
     @Parameters(description = "Only the mutations with these names.")
     private List<String> names = List.of();
@@ -74,6 +79,9 @@ public final class MutationsCommand implements Callable<Integer> {
 
     private Finding tryOut(Mutation mutation) {
         try {
+            if (mutation.test() instanceof String test) {
+                return runTest(mutation, test);
+            }
             String output = simulate(mutation.name(), mutation.allEdits(), 1, seeds);
             Matcher failure = FAILURE.matcher(output);
             if (!failure.find()) {
@@ -102,16 +110,29 @@ public final class MutationsCommand implements Callable<Integer> {
         }
     }
 
-    private String simulate(String name, List<Edit> edits, long first, long count) throws IOException {
-        Path checkout = Path.of(System.getProperty("tidemark.home", "."));
+    /** One at a time, since each runs Maven. That it passes with the rule is for {@code bin/test} to show. */
+    private synchronized Finding runTest(Mutation mutation, String test) throws IOException {
+        Path patch = compile(mutation.name(), mutation.allEdits()).toAbsolutePath();
+        Process run = new ProcessBuilder(checkout.resolve("bin/test").toString(), "--fast", test, "-pl", "simulation", "-am", "-Dtidemark.patch=" + patch)
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        Matcher failure = FAILED_TEST.matcher(output);
+        return failure.find() ? new Finding(mutation, true, "scripted", failure.group(1)) : new Finding(mutation, false, "NONE", test);
+    }
+
+    private Path compile(String name, List<Edit> edits) throws IOException {
         // A folder for each set of edits, so that no class of another patch is left in it.
         Path patch =
                 checkout.resolve("simulation/target/mutations/" + name + "-" + Integer.toHexString(edits.hashCode()));
         if (!edits.isEmpty()) {
             PatchedBuild.compile(checkout, edits, patch);
         }
-        return ChildSimulation.run(
-                List.of(patch),
+        return patch;
+    }
+
+    private String simulate(String name, List<Edit> edits, long first, long count) throws IOException {
+        return ChildSimulation.run(List.of(compile(name, edits)),
                 "--first",
                 first,
                 "--seeds",

@@ -1,5 +1,7 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.core.Since;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
@@ -9,9 +11,14 @@ import java.util.Objects;
  * Moves the horizon, voids old uploads and names dead files. Only after this may their objects be deleted.
  *
  * @param voidedFiles files of Iceberg clients that may no longer be committed, unless they have been by now
+ * @param list the number of the list that names the imported ones among the expired files, or 0
  */
-public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles)
-        implements Change {
+public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles, @Since(Cleaned.LISTS_LEVEL) int list) implements Change {
+    public static final int LISTS_LEVEL = 5;
+
+    public Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles) {
+        this(horizon, voidBefore, expiredFiles, voidedFiles, 0);
+    }
     @Override
     public Verdict decide(TableState state) {
         Checks.require(
@@ -32,6 +39,9 @@ public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, Li
 
     @Override
     public void apply(Draft draft) {
+        if (list > HeaderNote.RELEASED_LISTS.in(draft.header).orElse(0)) {
+            draft.header = draft.header.noting(HeaderNote.RELEASED_LISTS, list);
+        }
         draft.horizon = Math.max(draft.horizon, horizon);
         draft.history = draft.history.tailMap(draft.horizon, true);
         draft.snapshots =

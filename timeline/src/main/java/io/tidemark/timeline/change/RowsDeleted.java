@@ -1,5 +1,6 @@
 package io.tidemark.timeline.change;
 
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
@@ -69,6 +70,9 @@ public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, Vector
         draft.ledger = draft.ledger.plus(deletion.claim(), draft.instant);
         if (!whole.isEmpty() || !vectors.isEmpty()) {
             draft.noteWrite(TERMS);
+            if (draft.header.level() >= Cleaned.LISTS_LEVEL) {
+                draft.header = draft.header.noting(HeaderNote.LAST_DELETION, draft.instant);
+            }
         }
         draft.note(Event.Kind.DELETE, deletion.requestId(), whole.size() + vectors.size(), rows);
     }

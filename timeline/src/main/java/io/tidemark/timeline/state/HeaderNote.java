@@ -40,6 +40,12 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     /** The levels of folders above its files that a table has no column for, apart by slashes. */
     public static final HeaderNote<String> PASSED_LEVELS = text("tidemark.passed-levels");
 
+    /** The instant of the last deletion by condition that found rows, from level 5 on. */
+    public static final HeaderNote<Long> LAST_DELETION = new HeaderNote<>("tidemark.last-deletion", Long.class, Long::valueOf);
+
+    /** The number of the last list of replaced imports, so that the loss of any shows. */
+    public static final HeaderNote<Integer> RELEASED_LISTS = count("tidemark.released-lists");
+
     static final HeaderNote<Boolean> KEEP_FILES = flag("tidemark.keep-files");
     static final HeaderNote<String> DROPPED_BY = text("tidemark.dropped-by");
 
@@ -55,8 +61,7 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             FIRST_FILES_OF_COLUMNS,
             EXPECTS_COLUMNS_OF_PROGRAMS,
             PASSED_LEVELS,
-            KEEP_FILES,
-            DROPPED_BY);
+            LAST_DELETION, RELEASED_LISTS, KEEP_FILES, DROPPED_BY);
     public static final Set<String> NAMES = ALL.stream().map(HeaderNote::name).collect(Collectors.toUnmodifiableSet());
 
     public Optional<T> in(TableHeader header) {
