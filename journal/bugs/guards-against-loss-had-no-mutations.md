@@ -23,4 +23,6 @@ Our repairer also failed seed 649 by taking a refusal for wrong, though the tabl
 
 **Still without a mutation.** Kept drops, staged creations, the owners of further stores, the checks of S3's replies, and the giving up of objects that are really lost.
 
+**Later.** A mutation can now name a scripted test, which `bin/simulate mutations` runs against the patch. That gave 17 more rules a mutation, among them those of further stores and of reading records back, and it caught `repair-may-pass`. Those faults still never meet random ones. Taking out a new server's wait for a lost panel (`outlastLostPanel`) fails no test, so that has no mutation.
+
 **Cost.** None in time: a seed takes about 35,000 steps, as before.

@@ -196,12 +196,14 @@ class ErasureTest {
         Api server = cluster.start("both");
         Path original = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n2,b\n");
         Api table = server.createTable("events", "", "id long", "name string");
- table.write("id,name\n0,z\n");
-        table.post("/commits", "{'request_id': 'a', 'files': ['" + original.toUri() + "']}").ok();
+        table.write("id,name\n0,z\n");
+        table.post("/commits", "{'request_id': 'a', 'files': ['" + original.toUri() + "']}")
+                .ok();
         table.post("/compact", "{}").ok();
         assertThat(reasons(purge(table))).isEmpty();
 
-        table.post("/deletes", "{'request_id': 'd', 'column': 'id', 'equals': 1}").ok();
+        table.post("/deletes", "{'request_id': 'd', 'column': 'id', 'equals': 1}")
+                .ok();
         table.post("/compact", "{'purge': true}").ok();
 
         assertThat(reasons(purge(table))).containsExactly("released");

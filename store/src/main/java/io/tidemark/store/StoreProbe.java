@@ -22,6 +22,7 @@ public final class StoreProbe {
     /** Kept on the same store as the logs. */
     static final String FOLDER = "probe/";
 
+    private static final String IN_MAIN_STORE = LayoutDescriptor.FOLDER + FOLDER;
     private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
     private static final int RACERS = 4;
     private static final int RACES = 2;
@@ -48,11 +49,8 @@ public final class StoreProbe {
                 keys.addAll(more);
                 scheduler.map(more, PARALLEL_RACES, key -> winners(store, scheduler, key));
             }
-            List<String> listed = Stream.generate(() -> FOLDER + scheduler.uniqueName())
-                    .limit(LISTED)
-                    .toList();
-            keys.addAll(listed);
-            checkListing(store, scheduler, listed);
+            checkListing(store, scheduler, FOLDER, keys);
+            checkMainBucket(store, scheduler);
         } catch (MissingObjectException e) {
             throw refusal(store, "an object was missing right after it was written");
         } finally {
@@ -108,14 +106,37 @@ public final class StoreProbe {
         }
     }
 
-    private static void checkListing(ObjectStore store, Scheduler scheduler, List<String> keys) {
+    /** Beside a log store it still has the witnesses, of which the first listed is taken for the highest. */
+    private static void checkMainBucket(ObjectStore store, Scheduler scheduler) {
+        String uri = store.uriOf(IN_MAIN_STORE);
+        if (!Locations.isS3Uri(uri) || uri.replace(IN_MAIN_STORE, FOLDER).equals(store.uriOf(FOLDER))) {
+            return;
+        }
+        List<String> keys = new ArrayList<>();
+        try {
+            checkListing(store, scheduler, IN_MAIN_STORE, keys);
+        } catch (TidemarkException e) {
+            // A full store must still start.
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+        } finally {
+            tidy(store, keys);
+        }
+    }
+
+    private static void checkListing(ObjectStore store, Scheduler scheduler, String folder, List<String> written) {
+        List<String> keys = Stream.generate(() -> folder + scheduler.uniqueName())
+                .limit(LISTED)
+                .toList();
+        written.addAll(keys);
         scheduler.map(keys, LISTED, key -> store.putIfAbsent(key, body(0)));
-        List<String> found = store.list(FOLDER, Integer.MAX_VALUE).stream()
+        List<String> found = store.list(folder, Integer.MAX_VALUE).stream()
                 .map(ObjectInfo::location)
                 .filter(keys::contains)
                 .toList();
         if (!found.equals(keys.stream().sorted().toList())) {
-            throw refusal(store, "it did not list new objects at once and in name order");
+            throw refusal(store.uriOf(folder), "it did not list new objects at once and in name order");
         }
     }
 
@@ -124,8 +145,12 @@ public final class StoreProbe {
     }
 
     private static TidemarkException refusal(ObjectStore store, String problem) {
+        return refusal(store.uriOf(FOLDER), problem);
+    }
+
+    private static TidemarkException refusal(String uri, String problem) {
         return ErrorCode.INVALID.error(
-                "Cannot use the store at " + store.uriOf(FOLDER) + ": " + problem
+                "Cannot use the store at " + uri + ": " + problem
                         + ", so commits could be lost. Use a store that honours If-None-Match on puts and lists in name order, such as a general purpose S3 bucket.");
     }
 }

@@ -108,6 +108,8 @@ final class Tenancies {
     /** As {@link Stores#takeFurtherStores}. */
     List<URI> takeOver() {
         byAddress.keySet().forEach(this::offer);
+        ObjectStore main = stores.apply(config.main());
+        List<ObjectInfo> earlierMarks = main.list(StorePlace.MARKS, Integer.MAX_VALUE);
         List<URI> taken = new ArrayList<>();
         startAttempts().forEach((address, attempt) -> {
             try {
@@ -120,6 +122,11 @@ final class Tenancies {
                 LOG.warn("Cannot take {}. {}", address, e.getMessage());
             }
         });
+        // They would say that nodes have run here, and the first node may still move some of the stores.
+        main.delete(main.list(StorePlace.MARKS, Integer.MAX_VALUE).stream()
+                .filter(mark -> !earlierMarks.contains(mark))
+                .map(ObjectInfo::location)
+                .toList());
         return taken;
     }
 

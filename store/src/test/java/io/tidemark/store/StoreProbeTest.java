@@ -7,6 +7,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.ForwardingStore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +86,28 @@ class StoreProbeTest {
                     memory.put(key, bytes);
                     return false;
                 }));
+    }
+
+    @Test
+    void refusesAMainBucketThatListsOutOfOrderBesideTheLogStore() {
+        ObjectStore cluster = new ForwardingStore(memory) {
+            @Override
+            public List<ObjectInfo> list(String folder, int limit) {
+                List<ObjectInfo> found = new ArrayList<>(memory.list(folder, limit));
+                if (!folder.startsWith(StoreProbe.FOLDER)) {
+                    Collections.reverse(found);
+                }
+                return found;
+            }
+
+            @Override
+            public String uriOf(String location) {
+                return (location.startsWith(StoreProbe.FOLDER) ? "s3://log/" : "s3://main/") + location;
+            }
+        };
+        try (SystemScheduler scheduler = new SystemScheduler()) {
+            assertFails(ErrorCode.INVALID, "s3://main/", () -> StoreProbe.check(cluster, scheduler));
+        }
     }
 
     @Test

@@ -229,6 +229,18 @@ class TenancyTest {
     }
 
     @Test
+    void aRestoreTakesOneStoreAndThenMovesAnother() throws IOException {
+        start("wide", "one", "two");
+        List.of("wide", "one").forEach(name -> copy(name, "copied " + name));
+        move("wide", "lost");
+        Stores.takeFurtherStores(at("copied wide"), clock);
+
+        start("copied wide", "copied one", "two");
+
+        assertRefusedWithNoChange("was set up with", "copied wide", "one", "two");
+    }
+
+    @Test
     void aRestoredClusterNeverGoesBackToItsOldStoreOrToAnotherCopyOfIt() throws IOException {
         copy("data", "spare data");
         restoreBoth();

@@ -1,8 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import java.util.BitSet;
-import io.tidemark.timeline.state.HeaderNote;
-import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.MissingObjectException;
@@ -13,15 +10,18 @@ import io.tidemark.engine.columns.PathColumns;
 import io.tidemark.format.parquet.identity.FileIdentity;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.FileTrait;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -51,13 +51,16 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);
 
     private static final String WAIVED = "waived-";
- private static final String VEIL = "/tidemark-veiled-";
+    private static final String VEIL = "/tidemark-veiled-";
 
     /**
      * @param deadRows when it was replaced. Others may have died since.
      * @param wholeAt an instant by which none of its rows had been erased, or 0
      */
-    record Released(String location, int deadRows, @Since(Cleaned.LISTS_LEVEL) long wholeAt) {
+    record Released(
+            String location,
+            int deadRows,
+            @Since(Cleaned.LISTS_LEVEL) long wholeAt) {
         Released at(String other) {
             return new Released(other, deadRows, wholeAt);
         }
@@ -73,14 +76,18 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
      */
     record Stored(
             List<Released> files,
-            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions, @Since(Cleaned.LISTS_LEVEL) int number) {}
+            @Since(FileVersion.FEATURE_LEVEL) @Nullable List<FileVersion> versions,
+            @Since(Cleaned.LISTS_LEVEL) int number) {}
 
     /** Call it before the record that makes the state forget them. Returns the list's number, for that record. */
     int add(TableState state, List<DataFile> expiring, TableState latest) {
         boolean listsAll = state.following() == null && state.header().level() >= Cleaned.LISTS_LEVEL;
         List<Released> files = expiring.stream()
- .filter(file -> file.source().outsideStore() && (listsAll || mayHoldErasedRows(state, file)))
- .map(file -> new Released(file.source().location(), file.deadRows(), mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
+                .filter(file -> file.source().outsideStore() && (listsAll || mayHoldErasedRows(state, file)))
+                .map(file -> new Released(
+                        file.source().location(),
+                        file.deadRows(),
+                        mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
                 .toList();
         List<FileVersion> versions = expiring.stream()
                 .filter(file -> file.source().outsideStore()
@@ -89,7 +96,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .map(file -> FileVersion.of(file.source()))
                 .toList();
         int number = listsAll && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
- if (!files.isEmpty() || !versions.isEmpty()) {
+        if (!files.isEmpty() || !versions.isEmpty()) {
             String name = String.format(
                     Locale.ROOT,
                     "%016d-%s",
@@ -114,7 +121,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         missing.set(1, lastNumberIn(state) + 1);
         lists().stream().flatMap(this::storedOrItsSuccessor).forEach(stored -> missing.clear(stored.number()));
         return Optional.of(witnessFolder(paths) + WAIVED + (missing.length() - 1))
-                .filter(waiver -> !missing.isEmpty() && node.store().stat(waiver).isEmpty());
+                .filter(waiver ->
+                        !missing.isEmpty() && node.store().stat(waiver).isEmpty());
     }
 
     private static boolean hasDeletedAfter(long instant, TableState state) {
@@ -154,7 +162,9 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     }
 
     private List<String> witnesses() {
-        return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream().map(ObjectInfo::location).filter(location -> !location.startsWith(witnessFolder(paths) + WAIVED))
+        return node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
+                .map(ObjectInfo::location)
+                .filter(location -> !location.startsWith(witnessFolder(paths) + WAIVED))
                 .toList();
     }
 
@@ -175,7 +185,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         // Once the event has expired, nothing shows that it was no deletion.
         Event removal = state.history().get(replaced.removedAt());
         return state.schema().keyed()
-                || replaced.deadRows() > 0 || hasDeletedAfter(replaced.removedAt(), state)
+                || replaced.deadRows() > 0
+                || hasDeletedAfter(replaced.removedAt(), state)
                 || removal == null
                 || removal.kind() == Event.Kind.DELETE;
     }
@@ -184,8 +195,9 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     Stream<Released> remaining(TableState state) {
         Map<String, Map<String, String>> lakes = new HashMap<>();
         return lists().stream().flatMap(this::readOrItsSuccessor).flatMap(all -> {
- List<Released> files = all.stream().filter(file -> file.mayHoldErasedRows(state)).toList();
- Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
+            List<Released> files =
+                    all.stream().filter(file -> file.mayHoldErasedRows(state)).toList();
+            Set<String> present = present(files.stream().filter(file -> !isVeiled(file)));
             return files.stream()
                     .flatMap(file -> isVeiled(file)
                             ? unveil(file, lakes).stream()
@@ -245,7 +257,10 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
             List<Released> veiled = veilingAbsent(files);
             if (!veiled.equals(files)) {
                 String successor = firstIdOf(list) + node.scheduler().uniqueName();
-                node.store().put(successor, FORMAT.seal(Smile.write(new Stored(veiled, stored.versions(), stored.number()))));
+                node.store()
+                        .put(
+                                successor,
+                                FORMAT.seal(Smile.write(new Stored(veiled, stored.versions(), stored.number()))));
                 if (read(successor).map(Stored::files).equals(Optional.of(veiled))) {
                     node.store().delete(List.of(list));
                 }
@@ -256,9 +271,8 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     private List<Released> veilingAbsent(List<Released> files) {
         Set<String> present = present(files.stream().filter(ReleasedFiles::hasValues));
         return files.stream()
-                .map(file -> hasValues(file) && !present.contains(file.location())
-                        ? file.at(veil(file.location()))
-                        : file)
+                .map(file ->
+                        hasValues(file) && !present.contains(file.location()) ? file.at(veil(file.location())) : file)
                 .toList();
     }
 

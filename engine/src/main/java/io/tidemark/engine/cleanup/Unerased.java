@@ -1,9 +1,9 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.NamedObjects;
+import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.part.TablePaths;
@@ -126,7 +126,12 @@ public record Unerased(NodeContext node, TableState state) {
     /** The files outside the store. Those with unsettled deletes are not known yet, which one entry says. */
     public Stream<Holder> imported() {
         return joined(List.of(
-                this::unsettled, () -> dataFiles(true), this::released, this::lostLists, this::unwitnessedLosses, this::unlistedImports));
+                this::unsettled,
+                () -> dataFiles(true),
+                this::released,
+                this::lostLists,
+                this::unwitnessedLosses,
+                this::unlistedImports));
     }
 
     /** Everything. With {@code purge} it first erases the old versions that the store keeps. */
@@ -216,10 +221,18 @@ public record Unerased(NodeContext node, TableState state) {
 
     private Stream<Holder> unwitnessedLosses() {
         ReleasedFiles released = new ReleasedFiles(node, state.paths());
-        return released.missingWaiver(state).filter(_ -> released.lost().findAny().isEmpty()).stream()
-                .map(waiver -> holder(waiver, Reason.UNLISTED_IMPORTS, 0,
-                        "a list of replaced imported files in " + state.paths().released()
-                                + " is lost: restore it, or look for those originals yourself and then create this object"));
+        return released
+                .missingWaiver(state)
+                .filter(_ -> released.lost().findAny().isEmpty())
+                .stream()
+                .map(
+                        waiver -> holder(
+                                waiver,
+                                Reason.UNLISTED_IMPORTS,
+                                0,
+                                "a list of replaced imported files in "
+                                        + state.paths().released()
+                                        + " is lost: restore it, or look for those originals yourself and then create this object"));
     }
 
     private Stream<Holder> unsettled() {
@@ -287,7 +300,8 @@ public record Unerased(NodeContext node, TableState state) {
                     .filter(_ -> garbage.cannotBeAdded(location)
                             && new ReleasedFiles(node, paths).mayHaveHadPathValues(state));
         }
-        boolean cleaned = location.startsWith(paths.incoming()) || location.startsWith(paths.maps())
+        boolean cleaned = location.startsWith(paths.incoming())
+                || location.startsWith(paths.maps())
                 || paths.pinOf(location).isPresent()
                 || paths.uploadOf(location).isPresent();
         return Optional.of(holder(

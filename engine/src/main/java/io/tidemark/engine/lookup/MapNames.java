@@ -58,11 +58,14 @@ public final class MapNames {
                                 : store.listAfter(folder, some.getLast().location(), LISTED_AT_ONCE))
                 .flatMap(List::stream)
                 .map(ObjectInfo::location)
-                .filter(location -> !isOfARetainedFile(state, location)).toList();
+                .filter(location -> !isOfARetainedFile(state, location))
+                .toList();
     }
 
     public static boolean isOfARetainedFile(TableState state, String location) {
         Matcher id = FILE_ID.matcher(location);
-        return id.find() && state.file(Long.parseLong(id.group(1))) instanceof DataFile file && location.equals(of(state, file));
+        return id.find()
+                && state.file(Long.parseLong(id.group(1))) instanceof DataFile file
+                && location.equals(of(state, file));
     }
 }

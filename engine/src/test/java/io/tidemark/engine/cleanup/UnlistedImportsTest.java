@@ -1,19 +1,17 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.engine.lookup.MapNames;
-import java.util.Objects;
-import java.util.Map;
-import io.tidemark.format.part.Part;
-import io.tidemark.format.parquet.Binding;
-import io.tidemark.format.parquet.ParquetSource;
-import io.tidemark.core.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.lookup.MapNames;
+import io.tidemark.format.parquet.Binding;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.MemoryStore;
@@ -25,6 +23,8 @@ import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,17 +57,30 @@ class UnlistedImportsTest {
 
     @Test
     void aMapOfAFileInUseIsNotNamed() {
-        TableHeader header = new TableHeader("id", "t", Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()), Retention.DEFAULT, false).atLevel(FeatureLevel.NEWEST);
+        TableHeader header = new TableHeader(
+                        "id",
+                        "t",
+                        Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()),
+                        Retention.DEFAULT,
+                        false)
+                .atLevel(FeatureLevel.NEWEST);
         ParquetSource file = new ParquetSource("file:///lake/a.parquet", 1 << 30, "etag", 9, 0, 9, Binding.BY_FIELD_ID);
-        Committed commit = new Committed(new Ledger.Claim("r", List.of(), List.of(file.location())), List.of(new Part(file, null, Map.of())), false);
-        TableState state = StateMachine.apply(StateMachine.apply(TableState.UNBORN, new TableCreated(header), 0), commit, 0);
+        Committed commit = new Committed(
+                new Ledger.Claim("r", List.of(), List.of(file.location())),
+                List.of(new Part(file, null, Map.of())),
+                false);
+        TableState state =
+                StateMachine.apply(StateMachine.apply(TableState.UNBORN, new TableCreated(header), 0), commit, 0);
         String stray = state.paths().maps() + "00-7";
-        node.store().put(Objects.requireNonNull(MapNames.of(state, Objects.requireNonNull(state.file(0)))), new byte[1]);
+        node.store()
+                .put(Objects.requireNonNull(MapNames.of(state, Objects.requireNonNull(state.file(0)))), new byte[1]);
         node.store().put(stray, new byte[1]);
 
-        assertThat(new Unerased(node, state).all(false)).filteredOn(holder -> holder.uri().contains("/maps/"))
+        assertThat(new Unerased(node, state).all(false))
+                .filteredOn(holder -> holder.uri().contains("/maps/"))
                 .singleElement()
-                .matches(holder -> holder.uri().endsWith(stray) && holder.advice().startsWith("cleanup"));
+                .matches(holder ->
+                        holder.uri().endsWith(stray) && holder.advice().startsWith("cleanup"));
     }
 
     private List<Unerased.Reason> reasons(Retention retention, List<String> filesThatHaveLeft) {

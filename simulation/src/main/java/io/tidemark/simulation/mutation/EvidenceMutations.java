@@ -72,10 +72,11 @@ final class EvidenceMutations {
                     "Believe the first look",
                     new Edit("ReadFaults", "if (known ||", "if (patience == Patience.OF_A_LOSS || known ||")),
             new Mutation(
-                    "repair-may-pass",
-                    "A plain repair replaces no vector that the store only fails to give",
-                    "Replace it, and expire the instants before",
-                    new Edit("LossInquiry", "ReadFaults::mayComeBack", "_ -> false")).shownBy("UnreadableObjectTest#aPlainRepairExpiresNothing*"),
+                            "repair-may-pass",
+                            "A plain repair replaces no vector that the store only fails to give",
+                            "Replace it, and expire the instants before",
+                            new Edit("LossInquiry", "ReadFaults::mayComeBack", "_ -> false"))
+                    .shownBy("UnreadableObjectTest#aPlainRepairExpiresNothing*"),
             new Mutation(
                     "instant-age",
                     "An instant expires only after its retention has passed on monotonic clocks",

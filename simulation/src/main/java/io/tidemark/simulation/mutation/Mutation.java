@@ -1,8 +1,8 @@
 package io.tidemark.simulation.mutation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The product with one rule taken out.
@@ -10,7 +10,13 @@ import java.util.stream.Stream;
  * @param groundwork takes out whatever else keeps the rule from being needed, and must do no harm by itself
  * @param test the scripted test that notices, for a fault that random runs do not have
  */
-record Mutation(String name, String rule, String change, List<Edit> edits, List<Edit> groundwork, @Nullable String test) {
+record Mutation(
+        String name,
+        String rule,
+        String change,
+        List<Edit> edits,
+        List<Edit> groundwork,
+        @Nullable String test) {
     Mutation(String name, String rule, String change, Edit... edits) {
         this(name, rule, change, List.of(edits), List.of(), null);
     }

@@ -294,7 +294,7 @@ final class Mutations {
                     EntryMutations.ALL,
                     LossMutations.ALL,
                     StoreMutations.ALL,
- ScriptedMutations.ALL,
+                    ScriptedMutations.ALL,
                     CopyMutations.ALL,
                     PanelMutations.ALL,
                     GrowthMutations.ALL,

@@ -1,7 +1,7 @@
 package io.tidemark.simulation.mutation;
 
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,9 +27,9 @@ public final class MutationsCommand implements Callable<Integer> {
 
     private static final Pattern FAILED_TEST = Pattern.compile("ERROR]   (\\w+Test\\.[\\w:]+)");
 
- private final Path checkout = Path.of(System.getProperty("tidemark.home", "."));
+    private final Path checkout = Path.of(System.getProperty("tidemark.home", "."));
 
- private record Finding(Mutation mutation, boolean caught, String seed, String symptom) {}
+    private record Finding(Mutation mutation, boolean caught, String seed, String symptom) {}
 
     @Parameters(description = "Only the mutations with these names.")
     private List<String> names = List.of();
@@ -113,12 +113,21 @@ public final class MutationsCommand implements Callable<Integer> {
     /** One at a time, since each runs Maven. That it passes with the rule is for {@code bin/test} to show. */
     private synchronized Finding runTest(Mutation mutation, String test) throws IOException {
         Path patch = compile(mutation.name(), mutation.allEdits()).toAbsolutePath();
-        Process run = new ProcessBuilder(checkout.resolve("bin/test").toString(), "--fast", test, "-pl", "simulation", "-am", "-Dtidemark.patch=" + patch)
+        Process run = new ProcessBuilder(
+                        checkout.resolve("bin/test").toString(),
+                        "--fast",
+                        test,
+                        "-pl",
+                        "simulation",
+                        "-am",
+                        "-Dtidemark.patch=" + patch)
                 .redirectErrorStream(true)
                 .start();
         String output = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         Matcher failure = FAILED_TEST.matcher(output);
-        return failure.find() ? new Finding(mutation, true, "scripted", failure.group(1)) : new Finding(mutation, false, "NONE", test);
+        return failure.find()
+                ? new Finding(mutation, true, "scripted", failure.group(1))
+                : new Finding(mutation, false, "NONE", test);
     }
 
     private Path compile(String name, List<Edit> edits) throws IOException {
@@ -132,7 +141,8 @@ public final class MutationsCommand implements Callable<Integer> {
     }
 
     private String simulate(String name, List<Edit> edits, long first, long count) throws IOException {
-        return ChildSimulation.run(List.of(compile(name, edits)),
+        return ChildSimulation.run(
+                List.of(compile(name, edits)),
                 "--first",
                 first,
                 "--seeds",

@@ -1,25 +1,112 @@
 package io.tidemark.simulation.mutation;
 
 import java.util.List;
+
 /** The rules against faults that only scripted tests have. */
 final class ScriptedMutations {
- static final List<Mutation> ALL = List.of(new Mutation("slot-claim", "A slot is acknowledged only if its store has its claim", "Believe the put", new Edit("SlotWriter", "log.stores().logsAreClaimed()", "true")).shownBy("BlankStoreTest#noCommit*"),
-new Mutation("log-claim", "A log is read only from a store that has its claim", "Believe the store", new Edit("LossCheck", "!log.stores().logsAreClaimed()", "false")).shownBy("BlankStoreTest#aBlankLog*"),
-new Mutation("part-claim", "A commit looks for the claims of its parts' stores", "Believe the parts", new Edit("CommitLoader", "stores.requireClaimBeside(location)", "{}")).shownBy("BlankStoreTest#noCommit*"),
-new Mutation("write-claim", "Any other write succeeds only beside the claim", "Believe the put", new Edit("ClaimedBucket", "WatchedStore.requireClaim(inner);", "")).shownBy("BlankStoreTest#noOtherWrite*"),
-new Mutation("silent-owner", "A copy takes no store because its owner is silent", "Let it bid", new Edit("Tenancy", "requireRightToBid(owner.get());", "")).shownBy("TenancyTest#aCopyTakesNo*"),
-new Mutation("owner-folder", "A main folder on another machine or volume is a copy", "Go by its path", new Edit("Tenancy", "!whereabouts.showAnotherFolder()", "true")).shownBy("TenancyTest#nor*"),
-new Mutation("owner-endpoint", "A main bucket at an unknown endpoint is a copy", "Go by its name", new Edit("Tenancy", "whereabouts.knowThisEndpoint()", "true")).shownBy("TenancyTest#nor*"),
-new Mutation("era-endpoint", "A main bucket at an unknown endpoint begins an era", "Go by its name", new Edit("Eras", ".filter(this::isAtAKnownEndpoint)", "")).shownBy("TenancyTest#aBucketAtSuch*"),
-new Mutation("canary-erased", "A versioned bucket keeps no old canary", "Leave its versions", new Edit("Eras", "Stream.of(CANARIES, RECORDS)", "Stream.<String>of()")).shownBy("ErasTest#aVersioned*"),
-new Mutation("twins-moved", "Twins that had to share a store are moved apart", "Leave them", new Edit("CrowdedTwins", "!term.node().store().health().hasChoice()", "true")).shownBy("SeveralStoresTest#twinsThatHad*"),
-new Mutation("move-overtaken", "A moved vector does not replace a follower's newer one", "Record it", new Edit("VectorsGrown", "file.deadRows() > vector.deadRows()", "false")).shownBy("MovedVectorTest"),
-new Mutation("sound-inputs", "Giving up a store spares a compacted file whose inputs are sound", "Give it up too", new Edit("GiveUp", ".filter(file -> !file.removed())", ".filter(file -> false)")).shownBy("SeveralStoresTest#givingUpAStoreSparesTheSoundInputsOfItsCompactions"),
-new Mutation("panel-machines", "A panel on one machine vouches for nothing", "Count its seats", new Edit("Panel", ".distinct().count() > 1", ".count() > 1")).shownBy("PanelTest#aPanelOnOneMachine*"),
-new Mutation("panel-lost", "A new server outwaits a panel whose record may be lost", "Go on at once", new Edit("Announcer", "records.watchedFor().compareTo(longest) >= 0", "true")).shownBy("PanelTest#aNewcomerOutwaits*"),
-new Mutation("record-read-back", "A record is taken only if it can be decoded", "Take it unread", new Edit("EncodedChange", "Smile.requireReadable(start, Start.class, level);", "")).shownBy("ReadBackTest#aRecordThatCannot*"),
-new Mutation("deletes-read-back", "A new record of deletes is read before it is recorded", "Record it unread", new Edit("Job", "term.readBack().accept(change);", "")).shownBy("SuccessorsTest#oneThatIsRotten*"),
-new Mutation("deletes-spare", "A new record of deletes has a spare until cleanup has read it", "Write none", new Edit("NewDeletes", "copyTo.accept(spareOf(location));", "")).shownBy("SuccessorsTest#soItIs*"));
+    static final List<Mutation> ALL = List.of(
+            new Mutation(
+                            "slot-claim",
+                            "A slot is acknowledged only if its store has its claim",
+                            "Believe the put",
+                            new Edit("SlotWriter", "log.stores().logsAreClaimed()", "true"))
+                    .shownBy("BlankStoreTest#noCommit*"),
+            new Mutation(
+                            "log-claim",
+                            "A log is read only from a store that has its claim",
+                            "Believe the store",
+                            new Edit("LossCheck", "!log.stores().logsAreClaimed()", "false"))
+                    .shownBy("BlankStoreTest#aBlankLog*"),
+            new Mutation(
+                            "part-claim",
+                            "A commit looks for the claims of its parts' stores",
+                            "Believe the parts",
+                            new Edit("CommitLoader", "stores.requireClaimBeside(location)", "{}"))
+                    .shownBy("BlankStoreTest#noCommit*"),
+            new Mutation(
+                            "write-claim",
+                            "Any other write succeeds only beside the claim",
+                            "Believe the put",
+                            new Edit("ClaimedBucket", "WatchedStore.requireClaim(inner);", ""))
+                    .shownBy("BlankStoreTest#noOtherWrite*"),
+            new Mutation(
+                            "silent-owner",
+                            "A copy takes no store because its owner is silent",
+                            "Let it bid",
+                            new Edit("Tenancy", "requireRightToBid(owner.get());", ""))
+                    .shownBy("TenancyTest#aCopyTakesNo*"),
+            new Mutation(
+                            "owner-folder",
+                            "A main folder on another machine or volume is a copy",
+                            "Go by its path",
+                            new Edit("Tenancy", "!whereabouts.showAnotherFolder()", "true"))
+                    .shownBy("TenancyTest#nor*"),
+            new Mutation(
+                            "owner-endpoint",
+                            "A main bucket at an unknown endpoint is a copy",
+                            "Go by its name",
+                            new Edit("Tenancy", "whereabouts.knowThisEndpoint()", "true"))
+                    .shownBy("TenancyTest#nor*"),
+            new Mutation(
+                            "era-endpoint",
+                            "A main bucket at an unknown endpoint begins an era",
+                            "Go by its name",
+                            new Edit("Eras", ".filter(this::isAtAKnownEndpoint)", ""))
+                    .shownBy("TenancyTest#aBucketAtSuch*"),
+            new Mutation(
+                            "canary-erased",
+                            "A versioned bucket keeps no old canary",
+                            "Leave its versions",
+                            new Edit("Eras", "Stream.of(CANARIES, RECORDS)", "Stream.<String>of()"))
+                    .shownBy("ErasTest#aVersioned*"),
+            new Mutation(
+                            "twins-moved",
+                            "Twins that had to share a store are moved apart",
+                            "Leave them",
+                            new Edit("CrowdedTwins", "!term.node().store().health().hasChoice()", "true"))
+                    .shownBy("SeveralStoresTest#twinsThatHad*"),
+            new Mutation(
+                            "move-overtaken",
+                            "A moved vector does not replace a follower's newer one",
+                            "Record it",
+                            new Edit("VectorsGrown", "file.deadRows() > vector.deadRows()", "false"))
+                    .shownBy("MovedVectorTest"),
+            new Mutation(
+                            "sound-inputs",
+                            "Giving up a store spares a compacted file whose inputs are sound",
+                            "Give it up too",
+                            new Edit("GiveUp", ".filter(file -> !file.removed())", ".filter(file -> false)"))
+                    .shownBy("SeveralStoresTest#givingUpAStoreSparesTheSoundInputsOfItsCompactions"),
+            new Mutation(
+                            "panel-machines",
+                            "A panel on one machine vouches for nothing",
+                            "Count its seats",
+                            new Edit("Panel", ".distinct().count() > 1", ".count() > 1"))
+                    .shownBy("PanelTest#aPanelOnOneMachine*"),
+            new Mutation(
+                            "panel-lost",
+                            "A panel ends if its record is lost",
+                            "Look only for its successor",
+                            new Edit("SeatLease", "|| !isStored(begun.generation)", ""))
+                    .shownBy("PanelTest#aNewcomerOutwaits*"),
+            new Mutation(
+                            "record-read-back",
+                            "A record is taken only if it can be decoded",
+                            "Take it unread",
+                            new Edit("EncodedChange", "Smile.requireReadable(start, Start.class, level);", ""))
+                    .shownBy("ReadBackTest#aRecordThatCannot*"),
+            new Mutation(
+                            "deletes-read-back",
+                            "A new record of deletes is read before it is recorded",
+                            "Record it unread",
+                            new Edit("Job", "term.readBack().accept(change);", ""))
+                    .shownBy("SuccessorsTest#oneThatIsRotten*"),
+            new Mutation(
+                            "deletes-spare",
+                            "A new record of deletes has a spare until cleanup has read it",
+                            "Write none",
+                            new Edit("NewDeletes", "copyTo.accept(spareOf(location));", ""))
+                    .shownBy("SuccessorsTest#soItIs*"));
 
- private ScriptedMutations() {}
+    private ScriptedMutations() {}
 }

@@ -1,8 +1,8 @@
 package io.tidemark.timeline.change;
 
 import io.tidemark.core.Since;
-import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -13,12 +13,19 @@ import java.util.Objects;
  * @param voidedFiles files of Iceberg clients that may no longer be committed, unless they have been by now
  * @param list the number of the list that names the imported ones among the expired files, or 0
  */
-public record Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles, @Since(Cleaned.LISTS_LEVEL) int list) implements Change {
+public record Cleaned(
+        long horizon,
+        long voidBefore,
+        List<Long> expiredFiles,
+        List<String> voidedFiles,
+        @Since(Cleaned.LISTS_LEVEL) int list)
+        implements Change {
     public static final int LISTS_LEVEL = 5;
 
     public Cleaned(long horizon, long voidBefore, List<Long> expiredFiles, List<String> voidedFiles) {
         this(horizon, voidBefore, expiredFiles, voidedFiles, 0);
     }
+
     @Override
     public Verdict decide(TableState state) {
         Checks.require(

@@ -1,10 +1,10 @@
 package io.tidemark.timeline.change;
 
-import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.List;

@@ -41,7 +41,8 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
     public static final HeaderNote<String> PASSED_LEVELS = text("tidemark.passed-levels");
 
     /** The instant of the last deletion by condition that found rows, from level 5 on. */
-    public static final HeaderNote<Long> LAST_DELETION = new HeaderNote<>("tidemark.last-deletion", Long.class, Long::valueOf);
+    public static final HeaderNote<Long> LAST_DELETION =
+            new HeaderNote<>("tidemark.last-deletion", Long.class, Long::valueOf);
 
     /** The number of the last list of replaced imports, so that the loss of any shows. */
     public static final HeaderNote<Integer> RELEASED_LISTS = count("tidemark.released-lists");
@@ -61,7 +62,10 @@ public record HeaderNote<T>(String name, Class<T> type, Function<String, T> pars
             FIRST_FILES_OF_COLUMNS,
             EXPECTS_COLUMNS_OF_PROGRAMS,
             PASSED_LEVELS,
-            LAST_DELETION, RELEASED_LISTS, KEEP_FILES, DROPPED_BY);
+            LAST_DELETION,
+            RELEASED_LISTS,
+            KEEP_FILES,
+            DROPPED_BY);
     public static final Set<String> NAMES = ALL.stream().map(HeaderNote::name).collect(Collectors.toUnmodifiableSet());
 
     public Optional<T> in(TableHeader header) {
