@@ -24,7 +24,7 @@ final class EntrySize {
     EntrySize(List<Column> input, IndexSpec index) {
         this(
                 input,
-                Stream.concat(index.columns().stream(), index.carried().stream())
+                Stream.concat(index.terms().fields().stream(), index.carried().stream())
                         .toList());
     }
 
