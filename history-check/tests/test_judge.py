@@ -207,6 +207,34 @@ class JudgeTest(unittest.TestCase):
             sample.add("wipe", "commit", {"request_id": "r7", "files": ["file"], "upsert": True}, refusal, {}, 400)
             self.assertEqual(Promise.HONEST_ERRORS not in sample.verdict().violations, honest)
 
+    def test_a_value_that_is_gone_or_was_never_committed_is_no_ground_for_a_refusal(self) -> None:
+        for fate in ("live", "replaced", "replaced in doubt", "refused"):
+            sample = with_all_columns()
+            for part in ("file", "nulls"):
+                sample.upload(part, [list(sample.calls["upload held"].request["rows"][0])])
+            sample.calls["upload nulls"].request["columns"] = sample.calls["upload held"].request["columns"]
+            sample.calls["upload held"].request["rows"][0][len(HELD)] = 1.5
+            if fate == "refused":
+                sample.doctor("held", {"error": "refused"}, 409)
+            elif fate != "live":
+                sample.commit("nulls", "r8", ["nulls"], {"instant": 99}, 200 if fate == "replaced" else 503)
+            refusal = {"error": "invalid", "message": "The input lacks the columns [weight]"}
+            sample.add("wipe", "commit", {"request_id": "r7", "files": ["file"], "upsert": True}, refusal, {}, 400)
+            blamed = "lacks the columns" in str(sample.verdict().violations)
+            self.assertEqual(blamed, fate in ("replaced", "refused"), fate)
+
+    def test_nulls_in_a_try_that_cannot_have_committed_excuse_no_wipe(self) -> None:
+        sample = with_all_columns()
+        held = sample.calls["upload held"].request["rows"][0]
+        sample.upload("narrow", [list(held)])
+        sample.upload("late", [list(held)])
+        sample.calls["upload late"].request["columns"] = [*sample.calls["upload narrow"].request["columns"], "weight"]
+        held[len(HELD)] = 1.5
+        sample.add("level", "table", {}, table(11, "i") | {"feature_level": 5})
+        sample.commit("wipe", "r7", ["narrow"], {"instant": 99})
+        sample.commit("late", "r7", ["late"], {"instant": 99})
+        self.assertIn("wiped values", str(sample.verdict().violations))
+
     def test_only_a_repeat_of_a_commit_that_would_wipe_is_refused_as_rejected_before(self) -> None:
         for weight, repeats, honest in ((1.5, True, True), (1.5, False, False), (None, True, False)):
             sample = with_all_columns()

@@ -1,5 +1,6 @@
 """Judges writes that lack a column: one that wipes a value must be refused, and no other may be."""
 
+from collections.abc import Iterator
 from math import inf
 
 from ..load.tables import ALL_COLUMNS
@@ -12,22 +13,27 @@ _LEVEL_OF_THE_GUARD = 5
 
 
 def refusals_to_wipe(key: list[str], calls: list[Call], commits: list[Commit]) -> set[int]:
-    """The lines of those that have a ground: a row of the same key, with a value in a missing column, had been sent."""
-    sent: dict[Row, list[tuple[float, Row]]] = {}
+    """The lines of those that have a ground: a row of the same key, with a value in a missing column, may be live."""
+    sent: dict[Row, list[tuple[Commit, Row]]] = {}
     refused = [call for call in calls if call.error == "invalid" and "lacks the columns" in str(call.reply)]
     refused += [call for commit in commits for call in commit.attempts if _repeats_a_rejection(call, commit)]
     for commit in commits if key and refused else []:
-        for part in (part for part in commit.parts if part["kind"] != "deletes"):
+        for part in commit.parts:
             for row in part["rows"]:
-                sent.setdefault(_key_of(key, part, row), []).append((commit.first.start, row))
+                sent.setdefault(_key_of(key, part, row), []).append((commit, () if part["kind"] == "deletes" else row))
+    owners = {call.line: commit for commit in commits for call in commit.attempts}
 
-    def may_wipe(part: Json, by: float) -> bool:
-        rivals = (rival for row in part["rows"] for rival in sent.get(_key_of(key, part, row), []))
-        return any(start < by and _has_more(row, part) for start, row in rivals)
+    def has_ground(call: Call) -> bool:
+        own = owners.get(call.line)
+        parts = own.parts if own else [call.request] if call.kind == "upload" else []
+        return any(
+            _has_more(rival, part)
+            for part in parts
+            for row in part["rows"]
+            for rival in _possibly_live(sent.get(_key_of(key, part, row), []), own, call)
+        )
 
-    inputs = {call.line: commit.parts for commit in commits for call in commit.attempts}
-    inputs |= {call.line: [call.request] for call in refused if call.kind == "upload"}
-    return {call.line for call in refused if any(may_wipe(part, call.end) for part in inputs.get(call.line, []))}
+    return {call.line for call in refused if has_ground(call)}
 
 
 def judge_wipes(
@@ -50,7 +56,7 @@ def judge_wipes(
         stated = {one for one, part, _ in written if not _has_more(live.get(one, ()), part)}
         wiped = {one for one, _, _ in written} - stated - unknown
         wiped = {one for one in wiped if died.get(live[one], inf) > instant}
-        tries = [[uploads[name] for name in call.request.get("parts", [])] for call in commit.attempts]
+        tries = [[uploads[name] for name in call.request.get("parts", [])] for call in _possibly_committed(commit)]
         # So does a writer whose second upload of the same rows is refused, and either may have committed.
         lacked = all(
             upload.server in exact and upload.request["columns"] == part["columns"]
@@ -61,6 +67,22 @@ def judge_wipes(
         if instant > since and lacked:
             verdict.require(Promise.DURABLE, not wiped, commit.first, "wiped values of", list(wiped)[:2])
         live |= {one: () if part["kind"] == "deletes" else row for one, part, row in written}
+
+
+def _possibly_committed(commit: Commit) -> list[Call]:
+    told = commit.acknowledgement.end if commit.acknowledgement else inf
+    return [call for call in commit.attempts if (call.ok or call.unknown) and call.start < told]
+
+
+def _possibly_live(versions: list[tuple[Commit, Row]], own: Commit | None, refusal: Call) -> Iterator[Row]:
+    """Of one key's versions, the commit's own and those that may have been the newest since it was first sent."""
+    start = own.first.start if own else refusal.start
+    told = (call for commit, _ in versions if (call := commit.acknowledgement) and call.end < start)
+    newest = max((call.reply["instant"] for call in told), default=0)
+    for commit, row in versions:
+        instant = commit.acknowledgement.reply["instant"] if commit.acknowledgement else inf
+        if commit is own or (instant >= newest and any(c.start < refusal.end for c in _possibly_committed(commit))):
+            yield row
 
 
 def _repeats_a_rejection(call: Call, commit: Commit) -> bool:

@@ -150,21 +150,31 @@ final class Auditor implements TableSource {
     }
 
     private void audit(long at) {
-        // Only a story harms a data file or a pair of twins, and nothing can then read the instants that have it.
+        // Only a story harms a data file, and nothing can then read the instants that have it.
         if (Following.hasLost(state, at)
                 || state.filesAt(at)
-                        .anyMatch(file -> sabotaged.test(file.source().location()))
-                || NamedObjects.twinned(state)
-                        .anyMatch(first -> sabotaged.test(first) && sabotaged.test(Twins.of(first)))) {
+                        .anyMatch(file -> sabotaged.test(file.source().location()))) {
             return;
         }
-        model.check(
-                "a scan",
-                at,
-                row -> true,
-                Reply.drain(reader.scan(ReadOptions.LATEST.withAt(at)), () -> {})
-                        .rows());
+        try {
+            model.check(
+                    "a scan",
+                    at,
+                    row -> true,
+                    Reply.drain(reader.scan(ReadOptions.LATEST.withAt(at)), () -> {})
+                            .rows());
+        } catch (DamagedObjectException damage) {
+            if (!hasLostBothTwins(damage.location())) {
+                throw damage;
+            }
+        }
         state.indexes().values().forEach(index -> lookUp(index, at));
+    }
+
+    private boolean hasLostBothTwins(String location) {
+        return NamedObjects.twinned(state).anyMatch(location::equals)
+                && sabotaged.test(location)
+                && sabotaged.test(Twins.of(location));
     }
 
     private void lookUp(Index index, long at) {
