@@ -174,6 +174,11 @@ public final class Oracle implements StoreWatcher {
         retentions.allow(seconds);
     }
 
+    /** @param ofLostDeletes whether a repair may be running that found no copy of one of that state's vectors */
+    public void expectRepairs(Predicate<TableState> ofLostDeletes) {
+        retentions.expectRepairs(ofLostDeletes);
+    }
+
     /** For how long every instant is sure to be kept. */
     public Duration shortestRetention() {
         return Duration.ofSeconds(retentions.shortestSeconds(state().header().retention()));

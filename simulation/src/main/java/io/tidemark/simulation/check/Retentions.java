@@ -1,5 +1,6 @@
 package io.tidemark.simulation.check;
 
+import java.util.function.Predicate;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.Change;
@@ -17,6 +18,7 @@ final class Retentions {
     private final List<Long> landedNanos = new ArrayList<>();
 
     private long shortestAskedSeconds = Long.MAX_VALUE;
+    private Predicate<TableState> repairsLostDeletes = _ -> false;
 
     Retentions(World world) {
         this.world = world;
@@ -24,6 +26,10 @@ final class Retentions {
 
     void allow(long seconds) {
         shortestAskedSeconds = Math.min(shortestAskedSeconds, seconds);
+    }
+
+    void expectRepairs(Predicate<TableState> ofLostDeletes) {
+        repairsLostDeletes = ofLostDeletes;
     }
 
     long shortestSeconds(Retention retention) {
@@ -38,8 +44,8 @@ final class Retentions {
             return;
         }
         Retention retention = after.header().retention();
-        // A followed table's instants also go with its source's snapshots.
-        if (after.horizon() > before.horizon() && after.following() == null) {
+        // A followed table's instants also go with its source's snapshots, and any table's with a lost vector.
+        if (after.horizon() > before.horizon() && after.following() == null && !repairsLostDeletes.test(before)) {
             requireAge(after.horizon(), shortestSeconds(retention), "The instants");
         }
         if (after.ledger().voidBefore() > before.ledger().voidBefore()) {

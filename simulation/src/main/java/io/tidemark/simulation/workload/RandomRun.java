@@ -165,6 +165,7 @@ public final class RandomRun {
             Client client = user("repairer");
             Repairer repairer = new Repairer(cluster, client);
             cluster.oracle().watch(repairer::afterRecord);
+            cluster.oracle().expectRepairs(repairer::repairsALossIn);
             repeat(client, Duration.ofSeconds(3), repairer::step);
         }
     }

@@ -84,6 +84,10 @@ final class Repairer {
         }
     }
 
+    boolean repairsALossIn(TableState state) {
+        return repairMayRun && state.retainedFiles().anyMatch(this::hasLostVector);
+    }
+
     /** A record with no vector follows the expiry of the instants that alone needed a lost one. */
     private boolean mendsOnlyLosses(VectorsGrown grown, TableState pinned) {
         return grown.vectors().isEmpty()
