@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import java.util.Map;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -37,6 +39,22 @@ class IndexUseTest {
                             "tidemark_index_lookups{index=\"used\",table=\"t\"} 1",
                             "tidemark_index_plans{index=\"idle\",table=\"t\"} 0")
                     .containsPattern("tidemark_index_bytes.index=\"idle\",table=\"t\". [1-9]");
+        }
+    }
+
+    @Test
+    void anIndexIsNotCalledUnusedForATimeThatALostServerCounted(@TempDir Path dir) {
+        try (TestCluster cluster = new TestCluster(dir)) {
+            Api table = cluster.start("both").createTable("t", "", "n int");
+            table.buildIndex("used", "n");
+            Node other = cluster.start("server", Map.of());
+            new Api(other.url()).table("t").lookup("used", "{'equals': 1}").ok();
+            long used = Api.eventually().until(() -> table.get("/index-use").ok().at("/indexes/0/last_ms").asLong(), time -> time > 0);
+
+            other.close();
+
+            Api.eventually().during(Duration.ofSeconds(7))
+                    .until(() -> table.get("/index-use").ok().get("since_ms").asLong() >= used);
         }
     }
 }

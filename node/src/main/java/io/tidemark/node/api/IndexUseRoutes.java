@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
@@ -72,7 +73,7 @@ record IndexUseRoutes(Server server, IndexUse use, HttpTransport transport, Sche
         ObjectNode view = Json.object()
                 .put(
                         "since_ms",
-                        all.stream().mapToLong(Counted::sinceMillis).max().orElseThrow());
+                        all.size() <= others.size() ? scheduler.nowMillis() : wholeSinceMillis(all));
         ArrayNode indexes = view.putArray("indexes");
         for (long id : question.indexIds) {
             int place = indexes.size();
@@ -86,6 +87,13 @@ record IndexUseRoutes(Server server, IndexUse use, HttpTransport transport, Sche
                     .put("last_ms", sum.lastMillis() == 0 ? null : sum.lastMillis());
         }
         return view;
+    }
+
+    /** A server that has gone took its counts along. */
+    private long wholeSinceMillis(List<Counted> all) {
+        return LongStream.concat(all.stream().mapToLong(Counted::sinceMillis), roster.lastServerLossMillis().stream())
+                .max()
+                .orElseThrow();
     }
 
     private Optional<Counted> ask(String url, Question question) {

@@ -1,5 +1,6 @@
 package io.tidemark.node.roster;
 
+import java.util.OptionalLong;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Membership;
@@ -123,6 +124,14 @@ public final class Roster implements Membership {
                 .filter(member -> !isPresent(member))
                 .sorted(Comparator.comparingLong(Member::lastHeardNanos).reversed())
                 .toList();
+    }
+
+    /** When a server last came to count as gone. */
+    public OptionalLong lastServerLossMillis() {
+        return gone().stream()
+                .filter(member -> member.nodeHeader().serves())
+                .mapToLong(member -> member.lastHeardMillis() + SILENCE.toMillis())
+                .max();
     }
 
     public List<String> otherServers() {

@@ -549,7 +549,7 @@ paths:
                 type: object
                 required: [since_ms, indexes]
                 properties:
-                  since_ms: {type: integer, format: int64, description: The latest start of a server}
+                  since_ms: {type: integer, format: int64, description: The latest start or loss of a server}
                   indexes:
                     type: array
                     items:
