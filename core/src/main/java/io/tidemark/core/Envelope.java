@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -36,6 +37,15 @@ public record Envelope(String magic, int version) {
                 ByteBuffer.allocate(Math.addExact(bodyLength, OVERHEAD_BYTES)).order(ByteOrder.LITTLE_ENDIAN);
         writeBody.accept(sealed.put(magic.getBytes(StandardCharsets.US_ASCII)).put((byte) version));
         return sealed.putInt(checksum(sealed.array(), 0, sealed.position())).array();
+    }
+
+    /** For a body that is too long to hold. {@code writeBody} hands it over in pieces. */
+    public void sealInto(Consumer<byte[]> target, Consumer<Consumer<byte[]>> writeBody) {
+        CRC32C crc = new CRC32C();
+        Consumer<byte[]> summed = target.andThen(crc::update);
+        summed.accept(Arrays.copyOf(seal(new byte[0]), HEADER_BYTES));
+        writeBody.accept(summed);
+        target.accept(ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt((int) crc.getValue()).array());
     }
 
     /** Whether the bytes claim to be of this kind. */

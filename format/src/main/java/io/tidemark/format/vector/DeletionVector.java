@@ -1,5 +1,6 @@
 package io.tidemark.format.vector;
 
+import java.util.function.Consumer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.HeapRoom;
@@ -27,6 +28,7 @@ public final class DeletionVector {
 
     static final int WINDOW_BYTES = 4 << 20;
 
+    private static final int PIECE_BYTES = 16 << 10;
     private static final Envelope ENVELOPE = new Envelope("TMKV", 1);
 
     /** For each dead row, the live rows before it. The more rows are dead, the fewer bits these take. */
@@ -105,10 +107,29 @@ public final class DeletionVector {
     }
 
     public byte[] encode() {
-        long[] length = {0};
-        forEachStoredNumber(number -> length[0] += Varints.length(number));
         return ENVELOPE.seal(
-                Math.toIntExact(length[0]), body -> forEachStoredNumber(number -> Varints.write(body, number)));
+                Math.toIntExact(encodedLength() - Envelope.OVERHEAD_BYTES), body -> forEachStoredNumber(number -> Varints.write(body, number)));
+    }
+
+    long encodedLength() {
+        long[] length = {Envelope.OVERHEAD_BYTES};
+        forEachStoredNumber(number -> length[0] += Varints.length(number));
+        return length[0];
+    }
+
+    /** Gives the bytes of {@link #encode} in pieces. */
+    void encodeInto(Consumer<byte[]> target) {
+        ENVELOPE.sealInto(target, body -> {
+            ByteBuffer piece = ByteBuffer.allocate(PIECE_BYTES);
+            forEachStoredNumber(number -> {
+                if (piece.remaining() < Varints.length(number)) {
+                    body.accept(Arrays.copyOf(piece.array(), piece.position()));
+                    piece.clear();
+                }
+                Varints.write(piece, number);
+            });
+            body.accept(Arrays.copyOf(piece.array(), piece.position()));
+        });
     }
 
     public static DeletionVector decode(byte[] sealed, String location) {

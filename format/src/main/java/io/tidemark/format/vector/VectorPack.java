@@ -1,5 +1,8 @@
 package io.tidemark.format.vector;
 
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+import io.tidemark.store.Upload;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
@@ -9,9 +12,13 @@ import java.util.List;
 
 /** Many deletion vectors in one object, end to end. The timeline records where each lies. */
 public final class VectorPack {
+    /** A vector's stored form can be twenty times as large as the vector, so a longer pack is streamed. */
+    static final int MOST_HELD_BYTES = 8 << 20;
+
     private final String location;
-    private final List<byte[]> vectors = new ArrayList<>();
-    private int length;
+    private final ByteArrayOutputStream held = new ByteArrayOutputStream();
+    private final List<DeletionVector> streamed = new ArrayList<>();
+    private long length;
 
     public VectorPack(String location) {
         this.location = location;
@@ -19,21 +26,28 @@ public final class VectorPack {
 
     /** Returns where the vector will be once the pack is written. */
     public Slice add(DeletionVector vector) {
-        byte[] encoded = vector.encode();
-        Slice slice = new Slice(location, length, encoded.length);
-        vectors.add(encoded);
-        length = Math.addExact(length, encoded.length);
+        Slice slice = new Slice(location, length, vector.encodedLength());
+        length += slice.length();
+        if (length <= MOST_HELD_BYTES) {
+            held.writeBytes(vector.encode());
+        } else {
+            streamed.add(vector);
+        }
         return slice;
     }
 
     public void write(ObjectStore store) {
-        // A huge file's vector comes alone, and a copy of it might not fit.
-        Twins.put(store, location, vectors.size() == 1 ? vectors.get(0) : joined());
-    }
-
-    private byte[] joined() {
-        ByteBuffer all = ByteBuffer.allocate(length);
-        vectors.forEach(all::put);
-        return all.array();
+        if (streamed.isEmpty()) {
+            Twins.put(store, location, held.toByteArray());
+            return;
+        }
+        for (String copy : List.of(location, Twins.of(location))) {
+            try (Upload upload = store.upload(copy)) {
+                Consumer<byte[]> target = bytes -> upload.write(bytes, 0, bytes.length);
+                target.accept(held.toByteArray());
+                streamed.forEach(vector -> vector.encodeInto(target));
+                upload.finish();
+            }
+        }
     }
 }

@@ -1,5 +1,10 @@
 package io.tidemark.format.vector;
 
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.Twins;
+import io.tidemark.store.Slice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,5 +112,26 @@ class DeletionVectorTest {
                     .isInstanceOf(DamagedObjectException.class)
                     .hasMessageContaining("pack");
         }
+    }
+
+    @Test
+    void aLongPackIsStreamedToBothTwins() {
+        DeletionVector huge = DeletionVector.of(RoaringBitmap.bitmapOfRange(3, VectorPack.MOST_HELD_BYTES / 2 + 3), 7);
+        List<DeletionVector> vectors = List.of(SOME, huge, SOME);
+        ObjectStore store = new ForwardingStore(new MemoryStore()) {
+            @Override
+            public void put(String location, byte[] bytes) {
+                throw new AssertionError("The pack was held whole");
+            }
+        };
+        VectorPack pack = new VectorPack("pack");
+        List<Slice> slices = vectors.stream().map(pack::add).toList();
+
+        pack.write(store);
+
+        for (int i = 0; i < slices.size(); i++) {
+            assertThat(store.read(slices.get(i))).isEqualTo(vectors.get(i).encode());
+        }
+        assertThat(store.get(Twins.of("pack"))).isEqualTo(store.get("pack"));
     }
 }
