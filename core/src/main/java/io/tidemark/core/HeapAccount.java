@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public enum HeapAccount {
     ALL(null, 16),
+    /** Tables' lists of files, and take-ins. These are estimates that overlap with other accounts, so only caches give way to them. */
+    FILES(null, 12),
 
     /** The bodies of commits, and of other requests that change something. */
     BODIES(ALL, 1),
@@ -36,6 +38,8 @@ public enum HeapAccount {
     BUILD_BUFFERS(LASTING, 6),
     /** Rows of whole files that may be dead, until their keys have been compared. */
     DOUBTS(LASTING, 4),
+    /** The bodies of requests that wait for background work, such as deletions by condition. */
+    WAITING_BODIES(LASTING, 1),
     /** The unsettled keys of all tables. */
     TAILS(LASTING, 6),
 

@@ -1,5 +1,6 @@
 package io.tidemark.node;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +61,18 @@ class DeletesTest {
         assertThat(table.get("/rows?at=" + (instant - 1)).rows()).hasSize(6);
         assertThat(table.get("/rows?at=" + instant).column("n")).containsExactlyInAnyOrder("4", "6");
         assertThat(table.lookup("n", "{'from': 0}").column("n")).containsExactlyInAnyOrder("4", "6", "7");
+    }
+
+    @Test
+    void aLongListDeletesJustItsValuesAndIsKnownAgain() {
+        table.write("n,day\n-1,\n0,\n1,\n2,\n1998,\n2000,\n");
+        String request = "{'request_id': 'r', 'column': 'n', 'in': %s}"
+                .formatted(IntStream.range(0, 1000).mapToObj(n -> 2 * n).toList());
+
+        JsonNode first = table.post("/deletes", request).ok();
+
+        assertThat(table.get("/rows").column("n")).containsExactlyInAnyOrder("-1", "1", "2000");
+        assertThat(table.post("/deletes", request).ok()).isEqualTo(first);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.engine.command;
 
+import io.tidemark.format.schema.Schema;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.engine.lookup.Condition;
@@ -46,8 +47,8 @@ public record DeleteWhere(
                     "Invalid condition: a range with no end would delete every row that has a value");
         }
         Function<IndexSpec, RowCondition> on =
-                keys -> RowCondition.of(keys, KeyRanges.of(asked, column, keys).ranges());
-        RowCondition exact = on.apply(new IndexSpec(0, Layout.SORTED, terms, null));
+                keys -> RowCondition.of(keys, KeyRanges.of(asked, column, keys).ranges(), table.header().level());
+        RowCondition exact = on.apply(new IndexSpec(0, Layout.SORTED, allowingNull(table.schema(), column), null));
         RowCondition probe = table.indexes().values().stream()
                 .filter(Index::ready)
                 .map(Index::spec)
@@ -58,6 +59,14 @@ public record DeleteWhere(
                 .map(on)
                 .orElse(null);
         return new DeleteWhere(new Deletion(requestId, exact, probe, 0, List.of(), null), 0);
+    }
+
+    /** A large import is not read, so a required column may have a null. That row must be deletable too. */
+    private static IndexTerms allowingNull(Schema schema, String term) {
+        List<Column> optional = schema.columns().stream()
+                .map(column -> new Column(column.id(), column.name(), column.type(), false))
+                .toList();
+        return IndexTerms.parse(new Schema(optional, schema.key(), schema.reservedIds()), List.of(term), "delete by");
     }
 
     public DeleteWhere afterSeeing(long instant, TableState table) {

@@ -35,7 +35,7 @@ record DeleteRoutes(Server server) {
             Set.of(Event.Kind.ADD_COLUMN, Event.Kind.PLAN, Event.Kind.DROP_INDEX);
 
     List<Route> routes() {
-        return List.of(Route.json("POST", Paths.TABLE + "/deletes", Lane.UPKEEP, this::delete)
+        return List.of(Route.json("POST", Paths.TABLE + "/deletes", Lane.DELETION, this::delete)
                 .needing(Access.WRITE));
     }
 

@@ -19,6 +19,8 @@ public enum Lane {
     CATALOG(256, 16L << 20, 32),
     /** Requests that wait for a round of background work. */
     UPKEEP(64, 1L << 20, 8),
+    /** Deletions by condition, which hold their bodies until they end. */
+    DELETION(64, 1L << 20, 8),
     /** Requests that read a whole table. */
     SCAN(128, 1L << 20, 8);
 
@@ -44,11 +46,12 @@ public enum Lane {
     }
 
     HeapAccount accountOfBody(String path) {
-        return this == LOOKUP
-                        || this == SCAN
-                        || (this == CATALOG && PLANNING.matcher(path).matches())
-                ? HeapAccount.READ_BODIES
-                : HeapAccount.BODIES;
+        return switch (this) {
+            case LOOKUP, SCAN -> HeapAccount.READ_BODIES;
+            case CATALOG -> PLANNING.matcher(path).matches() ? HeapAccount.READ_BODIES : HeapAccount.BODIES;
+            case UPKEEP, DELETION -> HeapAccount.WAITING_BODIES;
+            case PROBE, INTERNAL, CONTROL, COMMIT, UPLOAD -> HeapAccount.BODIES;
+        };
     }
 
     boolean takesJson() {

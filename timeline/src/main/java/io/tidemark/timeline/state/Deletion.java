@@ -43,14 +43,11 @@ public record Deletion(
      */
     public Ledger.Claim claim() {
         String name = "\0deletion " + requestId;
-        return new Ledger.Claim(
-                name,
-                List.of(),
-                List.of(name
-                        + condition.keys().terms().texts()
-                        + condition.ranges().stream()
-                                .map(range -> " " + range.from() + "-" + range.to())
-                                .collect(Collectors.joining())));
+        StringBuilder whole = new StringBuilder(name).append(condition.keys().terms().texts());
+        condition.keyRanges().stream()
+                .map(RowCondition.Range::of)
+                .forEach(range -> whole.append(' ').append(range.from()).append('-').append(range.to()));
+        return new Ledger.Claim(name, List.of(), List.of(whole.toString()));
     }
 
     public Deletion searched(long below, List<Found> more) {
