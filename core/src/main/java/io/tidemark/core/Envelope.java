@@ -1,9 +1,9 @@
 package io.tidemark.core;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -45,7 +45,10 @@ public record Envelope(String magic, int version) {
         Consumer<byte[]> summed = target.andThen(crc::update);
         summed.accept(Arrays.copyOf(seal(new byte[0]), HEADER_BYTES));
         writeBody.accept(summed);
-        target.accept(ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN).putInt((int) crc.getValue()).array());
+        target.accept(ByteBuffer.allocate(Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt((int) crc.getValue())
+                .array());
     }
 
     /** Whether the bytes claim to be of this kind. */

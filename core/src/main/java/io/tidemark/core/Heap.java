@@ -78,7 +78,7 @@ public final class Heap {
 
     /** Pages count a second time for the replies that are made of them, though that alone never empties a cache. */
     private synchronized int freeSteps() {
-        long free = Math.max(0, freeOf(HeapAccount.ALL));
+        long free = Math.max(0, freeOf(HeapAccount.ALL) - heldOf(HeapAccount.FILES));
         return (int) Math.round((double) STEPS * Math.max(free / 2, free - heldOf(HeapAccount.PAGES)) / bytes);
     }
 

@@ -6,4 +6,9 @@ package io.tidemark.core;
  * <p>These do not: a table's name, which a later table can take; a number that each table counts for itself, such as an
  * index id, a file id or an instant; and the path of a user's file, where another file can be put.
  */
-public interface Origin {}
+public interface Origin {
+    /** What a cache keeps alive by holding it in a key. */
+    default long heapBytes() {
+        return 0;
+    }
+}

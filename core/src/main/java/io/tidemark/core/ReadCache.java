@@ -100,7 +100,8 @@ public final class ReadCache {
                 var unused = values.getIfPresent(key);
             }
         }
-        values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, sizeInBytes + ENTRY_OVERHEAD_BYTES)));
+        long bytes = sizeInBytes + key.origin().heapBytes() + ENTRY_OVERHEAD_BYTES;
+        values.put(key, new Weighed(value, (int) Math.min(Integer.MAX_VALUE, bytes)));
     }
 
     /**

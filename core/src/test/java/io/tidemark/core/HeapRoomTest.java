@@ -28,7 +28,7 @@ class HeapRoomTest {
     private record Block(int number) implements CacheKey {
         @Override
         public Origin origin() {
-            throw new UnsupportedOperationException();
+            return new Origin() {};
         }
     }
 

@@ -20,7 +20,7 @@ class HeapTest {
     private record Footer(int number) implements CacheKey {
         @Override
         public Origin origin() {
-            throw new UnsupportedOperationException();
+            return new Origin() {};
         }
     }
 

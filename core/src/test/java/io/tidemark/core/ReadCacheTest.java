@@ -30,6 +30,17 @@ class ReadCacheTest {
     }
 
     @Test
+    void aCacheGivesWayToListsOfFiles() {
+        Heap heap = new Heap(3 << 20);
+        ReadCache cache = new ReadCache(new ManualClock(), 1 << 20, heap);
+        IntStream.range(0, 2000).forEach(number -> cache.put(new Key(number), "footer", 1000));
+
+        heap.claim(HeapAccount.FILES).set(heap.sizeOf(HeapAccount.FILES));
+
+        assertThat(cache.usedBytes()).isLessThanOrEqualTo(3 << 17);
+    }
+
+    @Test
     void loadsAheadShareHalfTheBudget() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
             ReadCache cache = new ReadCache(scheduler, 1000);

@@ -1,6 +1,8 @@
 package io.tidemark.engine;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;
@@ -48,20 +50,34 @@ public final class FileRoom {
 
     private static final int SAMPLES_OF_A_TABLE = 16;
 
+    private final Heap.Claim claim;
     private final LongSupplier smallestHeapBytes;
     private final Supplier<List<TableState>> openTables;
     private final AtomicLong filesOnTheirWay = new AtomicLong();
     private final AtomicBoolean inLongListing = new AtomicBoolean();
 
-    public FileRoom(LongSupplier smallestHeapBytes, Supplier<List<TableState>> openTables) {
+    public FileRoom(Heap heap, LongSupplier smallestHeapBytes, Supplier<List<TableState>> openTables) {
+        this.claim = heap.claim(HeapAccount.FILES);
         this.smallestHeapBytes = smallestHeapBytes;
         this.openTables = openTables;
     }
 
     /** The most that one request may add. A quarter of the heap is left for all else, since caches give way. */
     public long mostFiles() {
-        long held = openTables.get().stream().mapToLong(FileRoom::bytesOf).sum();
-        return Math.max(0, smallestHeapBytes.getAsLong() / 4 * 3 - held) / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+        return Math.max(0, smallestHeapBytes.getAsLong() / 4 * 3 - heldBytes())
+                / (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+    }
+
+    /** Has the caches make room for the files that this server holds or is taking in. */
+    public void fitCaches() {
+        long held = heldBytes();
+        synchronized (claim) {
+            claim.set(held + filesOnTheirWay.get() * (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE));
+        }
+    }
+
+    private long heldBytes() {
+        return openTables.get().stream().mapToLong(FileRoom::bytesOf).sum();
     }
 
     /** How far the take-in of a followed table has come, if this server has it open. The table may not have its name yet. */
@@ -128,6 +144,7 @@ public final class FileRoom {
                 throw ErrorCode.UNAVAILABLE.error("Cannot take " + files + " files while " + others
                         + " others are being taken in. Repeat the request.");
             }
+            fitCaches();
             return takeIn.get();
         } finally {
             filesOnTheirWay.addAndGet(-files);

@@ -1,10 +1,10 @@
 package io.tidemark.node;
 
-import java.util.Map;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,11 +49,18 @@ class IndexUseTest {
             table.buildIndex("used", "n");
             Node other = cluster.start("server", Map.of());
             new Api(other.url()).table("t").lookup("used", "{'equals': 1}").ok();
-            long used = Api.eventually().until(() -> table.get("/index-use").ok().at("/indexes/0/last_ms").asLong(), time -> time > 0);
+            long used = Api.eventually()
+                    .until(
+                            () -> table.get("/index-use")
+                                    .ok()
+                                    .at("/indexes/0/last_ms")
+                                    .asLong(),
+                            time -> time > 0);
 
             other.close();
 
-            Api.eventually().during(Duration.ofSeconds(7))
+            Api.eventually()
+                    .during(Duration.ofSeconds(7))
                     .until(() -> table.get("/index-use").ok().get("since_ms").asLong() >= used);
         }
     }

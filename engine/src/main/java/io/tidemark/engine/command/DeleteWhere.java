@@ -1,6 +1,5 @@
 package io.tidemark.engine.command;
 
-import io.tidemark.format.schema.Schema;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Since;
 import io.tidemark.engine.lookup.Condition;
@@ -10,6 +9,7 @@ import io.tidemark.format.run.IndexSpec;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.run.Layout;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
@@ -46,8 +46,8 @@ public record DeleteWhere(
             throw ErrorCode.INVALID.error(
                     "Invalid condition: a range with no end would delete every row that has a value");
         }
-        Function<IndexSpec, RowCondition> on =
-                keys -> RowCondition.of(keys, KeyRanges.of(asked, column, keys).ranges(), table.header().level());
+        Function<IndexSpec, RowCondition> on = keys -> RowCondition.of(
+                keys, KeyRanges.of(asked, column, keys).ranges(), table.header().level());
         RowCondition exact = on.apply(new IndexSpec(0, Layout.SORTED, allowingNull(table.schema(), column), null));
         RowCondition probe = table.indexes().values().stream()
                 .filter(Index::ready)

@@ -6,6 +6,7 @@ import io.tidemark.engine.build.IndexFiles;
 import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.columns.TimeUnits;
+import io.tidemark.engine.compaction.CompactionPlan.Stretch;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.RoundGaps;
@@ -57,11 +58,18 @@ public final class Compaction {
     }
 
     public void round(Effort effort) {
-        long before;
-        do {
-            before = abandoned.get();
-            unreadable.passOverInRewrite(() -> attempt(effort, Long.MAX_VALUE));
-        } while (effort != Effort.BACKGROUND && abandoned.get() != before);
+        long endId = term.state().files().nextId();
+        for (long fromId = 0; fromId < endId; ) {
+            Stretch stretch = effort == Effort.BACKGROUND
+                    ? Stretch.ALL
+                    : plan(term.state(), effort).stretchFrom(fromId);
+            long before;
+            do {
+                before = abandoned.get();
+                unreadable.passOverInRewrite(() -> attempt(effort, stretch));
+            } while (effort != Effort.BACKGROUND && abandoned.get() != before);
+            fromId = stretch.toId();
+        }
     }
 
     /** Joins the small files that folding has already been through, and returns false if there are none. */
@@ -71,29 +79,36 @@ public final class Compaction {
                 .mapToLong(DataFile::id)
                 .findFirst()
                 .orElse(-1);
-        if (choose(term.state(), Effort.BACKGROUND, lastFileId).isEmpty()) {
+        Stretch folded = new Stretch(0, lastFileId + 1);
+        if (choose(term.state(), Effort.BACKGROUND, folded).isEmpty()) {
             return false;
         }
-        unreadable.passOverInRewrite(() -> attempt(Effort.BACKGROUND, lastFileId));
+        unreadable.passOverInRewrite(() -> attempt(Effort.BACKGROUND, folded));
         return true;
     }
 
-    private List<List<DataFile>> choose(TableState state, Effort effort, long lastFileId) {
-        Set<ParquetSource> misread = effort == Effort.PURGE ? misreadFiles(state) : Set.of();
+    private CompactionPlan plan(TableState state, Effort effort) {
         return new CompactionPlan(
-                        state, term.settings(), effort, term.scheduler().nowMillis())
+                state, term.settings(), effort, term.scheduler().nowMillis());
+    }
+
+    private List<List<DataFile>> choose(TableState state, Effort effort, Stretch stretch) {
+        Set<ParquetSource> misread = effort == Effort.PURGE ? misreadFiles(state, stretch) : Set.of();
+        return plan(state, effort)
                 .choose(
-                        file -> file.id() <= lastFileId
-                                && !unreadable.cannotRewrite(file)
+                        stretch,
+                        file -> !unreadable.cannotRewrite(file)
                                 && !(effort == Effort.BACKGROUND && Deletion.holds(state, file.id())),
                         file -> misread.contains(file.source()),
                         Math.max(1, term.board().slots()));
     }
 
     /** Those from which some other reader would get wrong rows, or an error. */
-    private Set<ParquetSource> misreadFiles(TableState state) {
-        List<ParquetSource> files =
-                state.filesAt(state.instant()).map(DataFile::source).toList();
+    private Set<ParquetSource> misreadFiles(TableState state, Stretch stretch) {
+        List<ParquetSource> files = state.retainedFiles(stretch.fromId(), stretch.toId())
+                .filter(file -> !file.removed())
+                .map(DataFile::source)
+                .toList();
         Set<ParquetSource> misread = new HashSet<>(new OddValues(term.node()).misleading(files, state.schema()));
         misread.addAll(new MisreadFiles(
                         term.node().parquet(), term.scheduler(), term.node().cache())
@@ -102,15 +117,15 @@ public final class Compaction {
         return misread;
     }
 
-    private void attempt(Effort effort, long lastFileId) {
-        if (choose(term.state(), effort, lastFileId).isEmpty()) {
+    private void attempt(Effort effort, Stretch stretch) {
+        if (choose(term.state(), effort, stretch).isEmpty()) {
             return;
         }
         try (Job job = Job.pinned(term, Pin.Kind.REWRITE, effort.patience())) {
             TableSpec table = job.snapshot().spec();
             TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
             TaskGroup additions = new TaskGroup(Lane.UPKEEP, true);
-            CompletableFuture<?>[] groups = choose(job.snapshot(), effort, lastFileId).stream()
+            CompletableFuture<?>[] groups = choose(job.snapshot(), effort, stretch).stream()
                     .map(inputs -> job.run(
                                     new CompactFiles(
                                             table.schema(),

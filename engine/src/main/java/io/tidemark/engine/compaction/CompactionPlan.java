@@ -10,8 +10,8 @@ import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,27 +36,56 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
     /** Erasure has a deadline, so a steady stream of small files must not use up the whole budget. */
     private static final double SHARE_KEPT_FOR_ERASURE = 0.25;
 
-    /** Groups of files, each to become one. */
-    List<List<DataFile>> choose(Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
-        FileQuery joinable = effort == Effort.REQUESTED
+    /** The files from one id up to another. */
+    record Stretch(long fromId, long toId) {
+        static final Stretch ALL = new Stretch(0, Long.MAX_VALUE);
+    }
+
+    /** The longest from this id on whose candidates fit the heap. */
+    Stretch stretchFrom(long fromId) {
+        return new Stretch(
+                fromId,
+                liveIn(new Stretch(fromId, Long.MAX_VALUE), candidates().or(FileQuery.with(FileTrait.WITH_VECTOR)))
+                        .skip(state.filesPerStep())
+                        .mapToLong(DataFile::id)
+                        .findFirst()
+                        .orElse(Long.MAX_VALUE));
+    }
+
+    private Stream<DataFile> liveIn(Stretch stretch, FileQuery query) {
+        return state.retainedFiles(stretch.fromId, stretch.toId, query.and(FileQuery.without(FileTrait.REMOVED)));
+    }
+
+    private FileQuery joinable() {
+        return effort == Effort.REQUESTED
                 ? smallFiles(settings)
                 : FileQuery.with(FileTrait.NOT_IMPORTED).and(smallFiles(settings));
+    }
+
+    /** Beside those that are due for erasure. */
+    private FileQuery candidates() {
+        return effort == Effort.PURGE
+                ? FileQuery.ANY
+                : joinable()
+                        .or(FileQuery.withDeletes(file -> (effort == Effort.REQUESTED || !file.imported())
+                                && wasteful(file.deadRows(), file.rows())));
+    }
+
+    /** Groups of files, each to become one. A background round looks at no more of them than fit the heap. */
+    List<List<DataFile>> choose(Stretch stretch, Predicate<DataFile> readable, Predicate<DataFile> misread, int slots) {
+        FileQuery joinable = joinable();
+        long most = effort == Effort.BACKGROUND ? state.filesPerStep() : Long.MAX_VALUE;
         Predicate<DataFile> ready = file -> state.tail().isLevelWithLog(file) && readable.test(file);
-        Set<Long> due = dueForErasure(ready);
+        Set<Long> due = dueForErasure(stretch, ready, most);
         Predicate<DataFile> erased = file -> due.contains(file.id());
         Predicate<DataFile> worthItAlone = erased.or(misread).or(file -> movable(file) && wasteful(file));
-        Stream<DataFile> others = state.filesAt(
-                        state.instant(),
-                        effort == Effort.PURGE
-                                ? FileQuery.ANY
-                                : joinable.or(
-                                        FileQuery.withDeletes(file -> (effort == Effort.REQUESTED || !file.imported())
-                                                && wasteful(file.deadRows(), file.rows()))))
+        Stream<DataFile> others = liveIn(stretch, candidates())
                 .filter(file -> file.vector() != null || joinable.test().test(file) || misread.test(file))
-                .filter(ready.and(erased.negate()));
+                .filter(ready.and(erased.negate()))
+                .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
+                .limit(most);
         Map<Boolean, List<List<DataFile>>> byErasure = Stream.concat(
                         due.stream().map(id -> Objects.requireNonNull(state.file(id))), others)
-                .filter(worthItAlone.or(file -> movable(file) && small(file, settings)))
                 .sorted(Comparator.comparingLong(DataFile::id))
                 .collect(Collectors.collectingAndThen(Collectors.toList(), chosen -> Groups.packed(chosen, this::cost)))
                 .stream()
@@ -83,7 +112,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
      * A file is rewritten as late as its deadline allows, at a pace of the whole table in one period. Files whose rows
      * died together are then spread over the period, and no file is rewritten earlier than those behind it demand.
      */
-    private Set<Long> dueForErasure(Predicate<DataFile> ready) {
+    private Set<Long> dueForErasure(Stretch stretch, Predicate<DataFile> ready, long most) {
         record Waiting(long id, long deadline, long bytes) {}
         Retention retention = state.header().retention();
         double millisPerByte = retention.eraseSeconds()
@@ -108,16 +137,15 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
             return Set.of();
         }
         long lastInDoubt = bytesByDeadline.lastKey();
-        List<Waiting> lastFirst = state.filesAt(
-                        state.instant(),
-                        FileQuery.withDeletes(erasable.and(file -> deadline.applyAsLong(file) <= lastInDoubt)))
+        List<Waiting> lastFirst = liveIn(
+                        stretch, FileQuery.withDeletes(erasable.and(file -> deadline.applyAsLong(file) <= lastInDoubt)))
                 .filter(ready)
                 .map(file ->
                         new Waiting(file.id(), deadline(file), file.source().size()))
                 .sorted(Comparator.comparingLong(Waiting::deadline))
                 .toList()
                 .reversed();
-        Set<Long> due = new HashSet<>();
+        List<Long> due = new ArrayList<>();
         for (Waiting file : lastFirst) {
             latest = Math.min(latest, file.deadline());
             if (effort == Effort.PURGE || latest <= nowMillis) {
@@ -125,7 +153,7 @@ public record CompactionPlan(TableState state, Settings settings, Effort effort,
             }
             latest -= file.bytes() * millisPerByte;
         }
-        return due;
+        return due.reversed().stream().limit(most).collect(Collectors.toSet());
     }
 
     private long deadline(DataFile file) {

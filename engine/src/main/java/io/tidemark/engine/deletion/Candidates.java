@@ -1,5 +1,7 @@
 package io.tidemark.engine.deletion;
 
+import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -19,8 +21,8 @@ import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.RowCondition;
 import io.tidemark.timeline.state.TableState;
-import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Rules files out of a deletion's search, by an index or by their paths. */
 final class Candidates implements TableSource, ReadWorkers {
@@ -45,18 +47,27 @@ final class Candidates implements TableSource, ReadWorkers {
     }
 
     /** The ids of the files that have yet to be searched, in order. */
-    List<Long> below(long endId) {
+    Stream<Long> below(long endId) {
         IndexTerms terms = deletion.condition().keys().terms();
-        Optional<Matches> indexed = probe().map(probe -> new MatchFinder(reader)
-                .find(state, state.instant(), probe, id -> deletion.searchedBelow() <= id && id < endId, LIMITS));
-        if (indexed.isPresent()) {
-            return List.copyOf(indexed.get().entries().keySet());
+        return probe().flatMap(probe -> find(probe, endId))
+                .map(indexed -> indexed.entries().keySet().stream())
+                .orElseGet(() -> state.retainedFiles(deletion.searchedBelow(), endId)
+                        .filter(file -> !file.removed()
+                                && FindMatches.byPath(file, terms, ranges).orElse(true))
+                        .map(DataFile::id));
+    }
+
+    /** Empty if the index leaves too many files to list. */
+    private Optional<Matches> find(Probe probe, long endId) {
+        try {
+            return Optional.of(new MatchFinder(reader)
+                    .find(state, state.instant(), probe, id -> deletion.searchedBelow() <= id && id < endId, LIMITS));
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.TOO_LARGE) {
+                throw e;
+            }
+            return Optional.empty();
         }
-        return state.retainedFiles(deletion.searchedBelow(), endId)
-                .filter(file -> !file.removed()
-                        && FindMatches.byPath(file, terms, ranges).orElse(true))
-                .map(DataFile::id)
-                .toList();
     }
 
     private Optional<Probe> probe() {

@@ -1,6 +1,7 @@
 package io.tidemark.engine.deletion;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.columns.TimeUnits;
@@ -15,6 +16,7 @@ import io.tidemark.timeline.change.DeletionAdvanced;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
+import io.tidemark.timeline.state.FilePage;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
@@ -27,7 +29,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Takes one deletion from its recorded progress to its end. */
@@ -35,8 +36,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
 
     private static final int FILES_PER_TASK = 64;
 
-    /** So many are unpacked at once. */
-    private static final int FILES_PER_STEP = 1 << 14;
+    /** A file that the last record unpacks is also in the pin, in that record and in its encodings. */
+    private static final long HEAP_PER_UNPACKED_FILE = 4096;
 
     /** Progress is recorded after so many tasks for each slot. */
     private static final int TASKS_PER_SLOT = 4;
@@ -72,11 +73,8 @@ record DeletionJob(Term term, Folding folding, Job job) {
         new TimeUnits(term.node())
                 .checkRead(state, state.instant(), deletion.condition().keys().terms().sources().stream());
         Candidates candidates = new Candidates(term, job, state, deletion);
-        List<Long> ids = candidates.below(pin().fileIds());
-        for (List<Long> step :
-                ids.stream().gather(Gatherers.windowFixed(FILES_PER_STEP)).toList()) {
-            search(deletion, new ArrayDeque<>(inTasks(state, step)));
-        }
+        state.inSteps(candidates.below(pin().fileIds()))
+                .forEach(step -> search(deletion, new ArrayDeque<>(inTasks(state, step))));
     }
 
     private void search(Deletion deletion, Deque<List<DataFile>> left) {
@@ -88,6 +86,7 @@ record DeletionJob(Term term, Folding folding, Job job) {
                     .toList();
             List<Deletion.Found> found =
                     runAll(wave, files -> new FindMatches(deletion.condition(), files, List.of(), job.output()));
+            requireRoomFor(Stream.concat(deletion().found().stream(), found.stream()));
             term.record(new DeletionAdvanced(
                     job.pin(),
                     wave.getLast().getLast().id() + 1,
@@ -95,6 +94,21 @@ record DeletionJob(Term term, Folding folding, Job job) {
                             .filter(some ->
                                     !some.whole().isEmpty() || !some.rows().isEmpty())
                             .toList()));
+        }
+    }
+
+    /** All rows go in one record, which unpacks each file that keeps some. */
+    private void requireRoomFor(Stream<Deletion.Found> found) {
+        TableState state = term.state();
+        boolean staysPacked = state.header().level() >= FilePage.LEVEL_OF_REMOVALS;
+        long unpacked = found.mapToLong(some ->
+                        some.rows().size() + (staysPacked ? 0L : some.whole().size()))
+                .sum();
+        long most = term.scheduler().heap().sizeOf(HeapAccount.ALL) / HEAP_PER_UNPACKED_FILE;
+        if (state.files().paged() != null && unpacked > most) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "The deletion would change over " + most + " files of table '" + state.name()
+                            + "', which is all that this server's heap allows. Narrow its condition, or give the servers more memory.");
         }
     }
 

@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -170,12 +172,17 @@ public final class Digests {
 
     /** A file that has changed gets none, and is not read again in this term. */
     public void replaceLostSums() {
-        List<DataFile> sample = new ArrayList<>(Summing.withStoredSums(term.state()));
-        sample.removeIf(file -> changed.contains(file.id()));
+        TableState state = term.state();
+        List<Long> sample = Summing.withStoredSums(state)
+                .map(DataFile::id)
+                .filter(id -> !changed.contains(id))
+                .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(sample, term.scheduler().random());
         Summing summing = new Summing(term);
-        List<DataFile> lost = summing.withLostSums(
-                sample.stream().limit(SUMS_LOOKED_AT_PER_ROUND).toList());
+        List<DataFile> lost = summing.withLostSums(sample.stream()
+                .limit(SUMS_LOOKED_AT_PER_ROUND)
+                .map(id -> Objects.requireNonNull(state.file(id)))
+                .toList());
         summing.sum(lost, Effort.BACKGROUND);
         List<DataFile> now = lost.stream()
                 .flatMap(file -> Stream.ofNullable(term.state().file(file.id())))

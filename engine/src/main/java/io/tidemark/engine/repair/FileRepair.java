@@ -75,9 +75,10 @@ public record FileRepair(Term term) {
             whileSettled.accept(unproven, () -> indexAfresh(left));
         }
         Summing summing = new Summing(term);
-        summing.sum(summing.withLostSums(Summing.withStoredSums(term.confirmedState())), Effort.REQUESTED);
+        before.inSteps(Summing.withStoredSums(term.confirmedState()))
+                .forEach(files -> summing.sum(summing.withLostSums(files), Effort.REQUESTED));
         if (digestAll) {
-            summing.sum(Summing.due(term.confirmedState()), Effort.REQUESTED);
+            before.inSteps(Summing.due(term.confirmedState())).forEach(files -> summing.sum(files, Effort.REQUESTED));
         }
         Set<Long> unaccepted = left.stream().map(finding -> finding.file().id()).collect(Collectors.toSet());
         List<Examiner.Finding> rotten = new Scrub(term)

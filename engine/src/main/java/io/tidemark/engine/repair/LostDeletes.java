@@ -14,6 +14,8 @@ import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLogRun;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.TableState;
@@ -56,7 +58,7 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
     /** The ids of the files of the latest instant whose dead rows are not known. */
     Set<Long> harmedFiles(TableState state) {
         List<DeleteLogShard> lostShards = lostShards(state);
-        return state.filesAt(state.instant())
+        return state.filesAt(state.instant(), FileQuery.ANY)
                 .filter(file -> lostVector(file) || isInAny(lostShards, file))
                 .map(DataFile::id)
                 .collect(Collectors.toSet());
@@ -91,8 +93,9 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
                     }
                 });
             }
-            boolean onlyHistoryNeedsThem = state.filesAt(state.instant()).noneMatch(this::lostVector)
-                    && state.retainedFiles().anyMatch(this::lostVector);
+            boolean onlyHistoryNeedsThem =
+                    state.filesAt(state.instant(), FileTrait.WITH_VECTOR).noneMatch(this::lostVector)
+                            && state.retainedFiles(FileTrait.WITH_VECTOR).anyMatch(this::lostVector);
             if (vectors.isEmpty() && !atAnyCost && !onlyHistoryNeedsThem) {
                 return;
             }
@@ -109,11 +112,6 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         List<DeleteLogShard> lostShards = lostShards(state);
         Predicate<DataFile> lostLog = file -> isInAny(lostShards, file);
         Function<DataFile, DatedFile> dated = file -> DatedFile.of(state, file, lostVector(file), lostLog.test(file));
-        List<DataFile> live = state.filesAt(state.instant()).toList();
-        List<DatedFile> writes = live.stream()
-                .map(dated)
-                .filter(file -> state.schema().keyed() && file.newestWrite() > 0)
-                .toList();
         LoggedDeletes log = new LoggedDeletes(
                 state.tail().log().runs().values().stream()
                         .map(run ->
@@ -121,9 +119,16 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
                         .toList(),
                 state.tail().log().through());
         // Only a whole log tells which of a file's superseded rows were in its vector.
-        List<DataFile> harmed = live.stream()
-                .filter(file -> lostLog.test(file) ? withLog : lostVector(file))
-                .toList();
+        List<DataFile> harmed = state.listed(state.filesAt(state.instant(), FileQuery.ANY)
+                .filter(file -> lostLog.test(file) ? withLog : lostVector(file)));
+        long knownOfAll = harmed.stream()
+                .map(dated)
+                .mapToLong(DatedFile::knownThrough)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        List<DatedFile> writes = state.listed(state.filesAt(state.instant(), FileQuery.ANY)
+                .map(dated)
+                .filter(file -> state.schema().keyed() && file.newestWrite() > knownOfAll));
         TaskGroup tasks = new TaskGroup(Lane.UPKEEP);
         return job.awaitAll(Groups.ofRows(harmed, FindSuperseded.ROWS_PER_PASS, IndexTasks.FILES_PER_TASK).stream()
                 .map(group -> group.stream().map(dated).toList())

@@ -33,7 +33,7 @@ public record LostOutputs(Term term) {
                         .map(DataFile::source)
                         .filter(output -> store.health().standingOf(output.location()) == Standing.RETIRED
                                 && store.stat(output.location()).isEmpty())
-                        .forEach(output -> remake(output, state, inputs)));
+                        .forEach(output -> remake(output, state, state.filesOf(inputs))));
     }
 
     private void remake(ParquetSource output, TableState state, List<DataFile> inputs) {

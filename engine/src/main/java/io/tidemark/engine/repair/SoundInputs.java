@@ -16,20 +16,23 @@ final class SoundInputs {
 
     private static final int MOST_NAMED = 1000;
 
+    private final TableState state;
     private final Set<String> lost;
-    private final Map<Long, List<DataFile>> byRemoval;
+    private final Map<Long, List<Long>> byRemoval;
 
     SoundInputs(TableState state, Set<String> lost) {
+        this.state = state;
         this.lost = lost;
         this.byRemoval = byCompaction(state);
     }
 
-    /** The retained inputs, by the instant at which their output was added. */
-    static Map<Long, List<DataFile>> byCompaction(TableState state) {
+    /** The ids of the retained inputs, by the instant at which their output was added. */
+    static Map<Long, List<Long>> byCompaction(TableState state) {
         return state.retainedFiles(FileQuery.removedThrough(state.instant()))
                 .filter(file -> state.history().get(file.removedAt()) instanceof Event event
                         && event.kind() == Event.Kind.COMPACT)
-                .collect(Collectors.groupingBy(DataFile::removedAt));
+                .collect(Collectors.groupingBy(
+                        DataFile::removedAt, Collectors.mapping(DataFile::id, Collectors.toList())));
     }
 
     /** Tells the operator where they are, if there are any. */
@@ -52,7 +55,7 @@ final class SoundInputs {
     }
 
     private Stream<DataFile> of(DataFile output) {
-        return byRemoval.getOrDefault(output.addedAt(), List.of()).stream()
+        return state.filesOf(byRemoval.getOrDefault(output.addedAt(), List.of())).stream()
                 .flatMap(input -> lost.contains(input.source().location()) ? of(input) : Stream.of(input));
     }
 }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Has workers take the block sums of large files, so that a read of a few rows can be held to a file's digest. */
 record Summing(Term term) {
@@ -27,10 +28,8 @@ record Summing(Term term) {
     private static final int FILES_PER_TASK = 32;
     private static final int PARALLEL_LOOKS = 16;
 
-    static List<DataFile> due(TableState state) {
-        return state.filesAt(state.instant(), FileTrait.NOT_SUMMED)
-                .filter(file -> lacksSums(file.source()))
-                .toList();
+    static Stream<DataFile> due(TableState state) {
+        return state.filesAt(state.instant(), FileTrait.NOT_SUMMED).filter(file -> lacksSums(file.source()));
     }
 
     /** Those whose stored sums are lost, so that each node reads all of the file for its first row. */
@@ -43,8 +42,8 @@ record Summing(Term term) {
                 .toList();
     }
 
-    static List<DataFile> withStoredSums(TableState state) {
-        return state.filesAt(state.instant(), FileTrait.WITH_STORED_SUMS).toList();
+    static Stream<DataFile> withStoredSums(TableState state) {
+        return state.filesAt(state.instant(), FileTrait.WITH_STORED_SUMS);
     }
 
     private boolean hasLostSums(ParquetSource file) {

@@ -5,6 +5,7 @@ import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.PartKeys;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.DeleteLog;
+import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
@@ -24,18 +25,18 @@ import org.jspecify.annotations.Nullable;
  * What one round of settling does, worked out from a state alone. With a record-key index that takes time in step with the new files.
  *
  * @param keys of each of the window's parts
- * @param sifted the files whose keys must be read
- * @param behind the ids of those that would have to be, and cannot
+ * @param sifted the ids of the files whose keys must be read
+ * @param behind those that would have to be, and cannot
  */
 record RoundPlan(
         long through,
         WriteWindow window,
         List<KeysRef> keys,
         @Nullable Index index,
-        List<DataFile> sifted,
+        List<Long> sifted,
         List<Long> behind) {
     /** Every task of a round names all its parts. */
-    private static final int MOST_COMMITS = 20_000;
+    private static final int MOST_PARTS = 20_000;
 
     static RoundPlan of(TableState state, long mostKeys, Predicate<DataFile> readable) {
         Tail tail = state.tail();
@@ -45,14 +46,12 @@ record RoundPlan(
                 file -> !tail.between(log.settledThrough(file), Math.min(through, file.removedAt() - 1))
                         .isEmpty();
         Index index = IndexShare.usable(state);
-        Map<Boolean, List<DataFile>> uncovered = (index == null
-                        ? state.retainedFiles()
+        Map<Boolean, List<Long>> uncovered = (index == null
+                        ? state.retainedFiles(FileQuery.ANY)
                         : retained(state, index.coverage().debt()))
                 .filter(file -> unsettled.test(file) && !isNewCommits(tail, file))
-                .collect(Collectors.groupingBy(readable::test));
-        List<Long> behind = uncovered.getOrDefault(false, List.of()).stream()
-                .map(DataFile::id)
-                .toList();
+                .collect(Collectors.groupingBy(readable::test, Collectors.mapping(DataFile::id, Collectors.toList())));
+        List<Long> behind = uncovered.getOrDefault(false, List.of());
 
         List<DataFile> newFiles = addedAfter(state, log.through());
         Map<Long, Long> exceptions = new TreeMap<>();
@@ -132,9 +131,11 @@ record RoundPlan(
         long settled = state.tail().log().through();
         long keys = 0;
         int commits = 0;
+        int parts = 0;
         for (TailCommit commit : state.tail().between(settled, state.instant())) {
             keys += commit.keyCount();
-            if (++commits > MOST_COMMITS || (keys > mostKeys && commits > 1)) {
+            parts += commit.parts().size();
+            if (++commits > 1 && (Math.max(commits, parts) > MOST_PARTS || keys > mostKeys)) {
                 return commit.instant() - 1;
             }
         }

@@ -58,11 +58,25 @@ record RoundSteps(Term term, Job job, RangeOwners keepers, RoundPlan plan) {
     }
 
     private @Nullable ShuffledRows sift(ShuffledRows writes, int ranges) {
-        long rows = plan.sifted().stream().mapToLong(DataFile::rows).sum();
-        TaskGroup group = new TaskGroup(rows <= term.settings().taskRows() ? Lane.QUICK : Lane.UPKEEP);
+        TableState state = job.snapshot();
+        List<ShuffledRows> found = new ArrayList<>();
+        for (List<Long> ids : Groups.ofSize(plan.sifted(), state.filesPerStep())) {
+            if (!(sift(state.filesOf(ids), writes, ranges) instanceof ShuffledRows some)) {
+                return null;
+            }
+            found.add(some);
+        }
+        return ShuffledRows.join(found.stream());
+    }
+
+    private @Nullable ShuffledRows sift(List<DataFile> step, ShuffledRows writes, int ranges) {
+        long rows = step.stream().mapToLong(DataFile::rows).sum();
+        boolean brief =
+                step.size() == plan.sifted().size() && rows <= term.settings().taskRows();
+        TaskGroup group = new TaskGroup(brief ? Lane.QUICK : Lane.UPKEEP);
         List<Column> keyColumns = job.snapshot().schema().keyColumns();
         List<CompletableFuture<ShuffledRows>> tasks =
-                Groups.ofRows(plan.sifted(), 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
+                Groups.ofRows(step, 2 * term.taskRows(rows), IndexTasks.FILES_PER_TASK).stream()
                         .map(files -> job.run(
                                 new ScanUnindexedKeys(keyColumns, files, writes, plan.keyCount(), ranges, job.output()),
                                 group))

@@ -67,7 +67,7 @@ class CompactionPlanTest {
 
     private List<List<DataFile>> plan(long nowMillis, int slots) {
         return new CompactionPlan(table(), Settings.DEFAULT, Effort.BACKGROUND, nowMillis)
-                .choose(_ -> true, _ -> false, slots);
+                .choose(CompactionPlan.Stretch.ALL, _ -> true, _ -> false, slots);
     }
 
     @Test
@@ -123,7 +123,8 @@ class CompactionPlanTest {
     }
 
     private static List<List<DataFile>> purge(TableState state) {
-        return new CompactionPlan(state, Settings.DEFAULT, Effort.PURGE, 0).choose(_ -> true, _ -> false, 1);
+        return new CompactionPlan(state, Settings.DEFAULT, Effort.PURGE, 0)
+                .choose(CompactionPlan.Stretch.ALL, _ -> true, _ -> false, 1);
     }
 
     @Test

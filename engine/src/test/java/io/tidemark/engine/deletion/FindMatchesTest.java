@@ -1,31 +1,32 @@
 package io.tidemark.engine.deletion;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tidemark.format.schema.Schema;
-import io.tidemark.format.schema.Schemas;
-import io.tidemark.format.schema.ColumnDefinition;
-import io.tidemark.timeline.state.TableState;
-import io.tidemark.timeline.change.StateMachine;
-import io.tidemark.timeline.change.TableCreated;
-import io.tidemark.timeline.state.TableHeader;
-import io.tidemark.timeline.state.Retention;
-import java.io.ByteArrayOutputStream;
-import io.tidemark.format.parquet.ParquetWriter;
-import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Type;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.timeline.state.RowCondition;
-import io.tidemark.engine.command.DeleteWhere;
-import io.tidemark.engine.lookup.Condition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
-import io.tidemark.core.ReadCache;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.DeleteWhere;
+import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.task.Output;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.ColumnDefinition;
+import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Schemas;
+import io.tidemark.format.schema.Type;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.timeline.change.StateMachine;
+import io.tidemark.timeline.change.TableCreated;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.RowCondition;
+import io.tidemark.timeline.state.TableHeader;
+import io.tidemark.timeline.state.TableState;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class FindMatchesTest {
     @Test
@@ -39,13 +40,26 @@ class FindMatchesTest {
         DataFile file = new DataFile(7, writer.finish("file"), 1, 0, DataFile.NOT_REMOVED, 0, null);
         MemoryStore store = new MemoryStore();
         store.put("file", bytes.toByteArray());
-        RowCondition isNull = DeleteWhere.of(table, "r", "id", _ -> new Condition.IsNull()).deletion().condition();
+        RowCondition isNull = DeleteWhere.of(table, "r", "id", _ -> new Condition.IsNull())
+                .deletion()
+                .condition();
 
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            NodeContext node = new NodeContext(scheduler, store, new ReadCache(scheduler, 0),
-                    (_, _, _) -> new byte[0], new SimpleMeterRegistry(), Settings.DEFAULT);
+            NodeContext node = new NodeContext(
+                    scheduler,
+                    store,
+                    new ReadCache(scheduler, 0),
+                    (_, _, _) -> new byte[0],
+                    new SimpleMeterRegistry(),
+                    Settings.DEFAULT);
 
-            assertThat(new FindMatches(isNull, List.of(file), List.of(), new Output(table.paths().workPrefix(1))).run(node).whole())
+            assertThat(new FindMatches(
+                                    isNull,
+                                    List.of(file),
+                                    List.of(),
+                                    new Output(table.paths().workPrefix(1)))
+                            .run(node)
+                            .whole())
                     .containsExactly(7L);
         }
     }

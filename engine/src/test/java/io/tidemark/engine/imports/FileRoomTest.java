@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.FileRoom;
@@ -67,6 +69,16 @@ class FileRoomTest {
     }
 
     @Test
+    void aTakeInIsCountedAgainstTheCaches() {
+        Heap heap = new Heap(1 << 30);
+        FileRoom room = new FileRoom(heap, () -> 1 << 30, List::of);
+
+        assertThat(room.during(100_000, () -> heap.heldOf(HeapAccount.FILES))).isGreaterThan(200L << 20);
+        room.fitCaches();
+        assertThat(heap.heldOf(HeapAccount.FILES)).isZero();
+    }
+
+    @Test
     void theFilesOfOtherTablesCountAndARepeatKeepsItsInstant() {
         assertThatThrownBy(() -> commit("a", 13))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE)
@@ -86,7 +98,7 @@ class FileRoomTest {
         commit("a", folder, 2);
 
         IntStream.range(0, 3000).forEach(i -> store.put(folder + i + ".parquet", new byte[1]));
-        FileRoom room = new FileRoom(() -> 12 << 20, List::of);
+        FileRoom room = new FileRoom(new Heap(1 << 30), () -> 12 << 20, List::of);
         assertThat(room.mostFiles()).isGreaterThan(3000);
         assertThatThrownBy(() -> room.listing(store, scheduler).list(folder, Integer.MAX_VALUE))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
@@ -110,7 +122,7 @@ class FileRoomTest {
 
     @Test
     void takeInsThatRunAtOnceShareTheRoom() {
-        FileRoom room = new FileRoom(() -> 8L << 30, List::of);
+        FileRoom room = new FileRoom(new Heap(1 << 30), () -> 8L << 30, List::of);
         assertThat(room.mostFiles()).isGreaterThan(8 * 240_000);
         assertThatThrownBy(() -> room.during(1_500_000, () -> room.during(1_500_000, () -> true)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);

@@ -31,6 +31,8 @@ public record ParquetSource(
     /** For a file whose pages have checksums, or that is small enough for its readers to take them. */
     public static final String NEEDS_NO_SUMS = "";
 
+    private static final long BYTES_BESIDE_LOCATION = 240;
+
     public ParquetSource(
             String location,
             long size,
@@ -74,5 +76,11 @@ public record ParquetSource(
 
     public @Nullable String storedSums() {
         return NEEDS_NO_SUMS.equals(blockSums) ? null : blockSums;
+    }
+
+    /** Each one that is decoded from a page of files has texts of its own. */
+    @Override
+    public long heapBytes() {
+        return BYTES_BESIDE_LOCATION + location.length();
     }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.format.vector;
 
-import java.util.function.Consumer;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.Envelope;
 import io.tidemark.core.HeapRoom;
@@ -11,6 +10,7 @@ import io.tidemark.store.Slice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -108,7 +108,8 @@ public final class DeletionVector {
 
     public byte[] encode() {
         return ENVELOPE.seal(
-                Math.toIntExact(encodedLength() - Envelope.OVERHEAD_BYTES), body -> forEachStoredNumber(number -> Varints.write(body, number)));
+                Math.toIntExact(encodedLength() - Envelope.OVERHEAD_BYTES),
+                body -> forEachStoredNumber(number -> Varints.write(body, number)));
     }
 
     long encodedLength() {

@@ -1,14 +1,13 @@
 package io.tidemark.format.vector;
 
-import java.io.ByteArrayOutputStream;
-import java.util.function.Consumer;
-import io.tidemark.store.Upload;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
-import java.nio.ByteBuffer;
+import io.tidemark.store.Upload;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Many deletion vectors in one object, end to end. The timeline records where each lies. */
 public final class VectorPack {

@@ -1,14 +1,14 @@
 package io.tidemark.format.vector;
 
-import io.tidemark.store.ObjectStore;
-import io.tidemark.store.wrapper.ForwardingStore;
-import io.tidemark.store.MemoryStore;
-import io.tidemark.store.Twins;
-import io.tidemark.store.Slice;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.DamagedObjectException;
+import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
+import io.tidemark.store.Twins;
+import io.tidemark.store.wrapper.ForwardingStore;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;

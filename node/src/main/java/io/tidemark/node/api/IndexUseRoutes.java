@@ -1,6 +1,5 @@
 package io.tidemark.node.api;
 
-import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.Scheduler;
@@ -17,6 +16,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Counts lookups, and adds up what all the servers have counted. */
@@ -71,9 +71,7 @@ record IndexUseRoutes(Server server, IndexUse use, HttpTransport transport, Sche
                                 .flatMap(Optional::stream))
                 .toList();
         ObjectNode view = Json.object()
-                .put(
-                        "since_ms",
-                        all.size() <= others.size() ? scheduler.nowMillis() : wholeSinceMillis(all));
+                .put("since_ms", all.size() <= others.size() ? scheduler.nowMillis() : wholeSinceMillis(all));
         ArrayNode indexes = view.putArray("indexes");
         for (long id : question.indexIds) {
             int place = indexes.size();

@@ -1,6 +1,5 @@
 package io.tidemark.node.roster;
 
-import java.util.OptionalLong;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.cluster.server.Membership;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.check;
 
-import java.util.function.Predicate;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.simulation.world.World;
 import io.tidemark.timeline.change.Change;
@@ -10,6 +9,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Checks by the world's true time that cleanup shortens no retention. */
 final class Retentions {

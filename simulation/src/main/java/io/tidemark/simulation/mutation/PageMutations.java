@@ -9,7 +9,12 @@ final class PageMutations {
                     "changed-while-packed",
                     "A file that changes while its page is packed stays loose",
                     "Go by the page",
-                    new Edit("FileSet", "&& file.equals(page.fileAt(place))", "")),
+                    new Edit("FileSet", "file.equals(page.fileAt(place)) ?", "true ?")),
+            new Mutation(
+                    "removed-while-packed",
+                    "A packed file that a deletion removes while its page is packed again stays removed",
+                    "Go by the page",
+                    new Edit("FileSet", "removal != page.removedAt(place)", "false")),
             new Mutation(
                     "expired-while-packed",
                     "A file that expires while its page is packed stays expired",

@@ -16,7 +16,7 @@ final class SettlingMutations {
                     "Read the keys of only the latest files",
                     new Edit(
                             "RoundPlan",
-                            "index == null ? state.retainedFiles()",
+                            "index == null ? state.retainedFiles(FileQuery.ANY)",
                             "index == null ? state.filesAt(state.instant())")),
             new Mutation(
                     "probe-removed",

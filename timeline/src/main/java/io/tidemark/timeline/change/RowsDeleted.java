@@ -4,9 +4,14 @@ import io.tidemark.core.Since;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Deletion;
 import io.tidemark.timeline.state.Event;
+import io.tidemark.timeline.state.FilePage;
+import io.tidemark.timeline.state.FileQuery;
+import io.tidemark.timeline.state.FileSet;
+import io.tidemark.timeline.state.FileTrait;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,16 +54,12 @@ public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, Vector
         if (!vectors.isEmpty()) {
             draft.skipTo(stamp);
         }
-        List<DataFile> whole = deletion.found().stream()
+        List<Long> whole = deletion.found().stream()
                 .flatMap(found -> found.whole().stream())
-                .map(draft.before::file)
-                .filter(file -> file != null && !file.removed())
+                .filter(id -> draft.files.removedAt(id) == DataFile.NOT_REMOVED)
+                .sorted()
                 .toList();
-        long rows = 0;
-        for (DataFile file : whole) {
-            rows += file.rows() - file.deadRows();
-            draft.files = draft.files.remove(file.id(), draft.instant);
-        }
+        long rows = remove(whole, draft);
         for (Map.Entry<Long, VectorRef> grown : vectors.entrySet()) {
             if (draft.files.find(grown.getKey()) instanceof DataFile file) {
                 VectorRef vector = grown.getValue().withDeletedAt(draft.instant);
@@ -75,5 +76,23 @@ public record RowsDeleted(long pin, long vectorPin, long stamp, Map<Long, Vector
             }
         }
         draft.note(Event.Kind.DELETE, deletion.requestId(), whole.size() + vectors.size(), rows);
+    }
+
+    /** Returns how many live rows they had. */
+    private static long remove(List<Long> ids, Draft draft) {
+        FileSet before = draft.files;
+        if (draft.header.level() >= FilePage.LEVEL_OF_REMOVALS) {
+            draft.files = before.removePacked(ids, draft.instant);
+        } else {
+            ids.forEach(id -> draft.files = draft.files.remove(id, draft.instant));
+        }
+        FileQuery withDeadRows = FileQuery.with(FileTrait.WITH_VECTOR)
+                .and(FileQuery.withId(id -> Collections.binarySearch(ids, id) >= 0));
+        long dead = ids.isEmpty()
+                ? 0
+                : before.between(ids.getFirst(), ids.getLast() + 1, withDeadRows)
+                        .mapToLong(DataFile::deadRows)
+                        .sum();
+        return before.live().rows() - draft.files.live().rows() - dead;
     }
 }

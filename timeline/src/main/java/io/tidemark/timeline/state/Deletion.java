@@ -5,7 +5,6 @@ import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +42,12 @@ public record Deletion(
      */
     public Ledger.Claim claim() {
         String name = "\0deletion " + requestId;
-        StringBuilder whole = new StringBuilder(name).append(condition.keys().terms().texts());
+        StringBuilder whole =
+                new StringBuilder(name).append(condition.keys().terms().texts());
         condition.keyRanges().stream()
                 .map(RowCondition.Range::of)
-                .forEach(range -> whole.append(' ').append(range.from()).append('-').append(range.to()));
+                .forEach(range ->
+                        whole.append(' ').append(range.from()).append('-').append(range.to()));
         return new Ledger.Claim(name, List.of(), List.of(whole.toString()));
     }
 

@@ -2,7 +2,10 @@ package io.tidemark.timeline.state;
 
 import io.tidemark.core.Envelope;
 import io.tidemark.core.Since;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,7 @@ import org.pcollections.TreePSet;
  * @param foldedThrough likewise, what their {@link DataFile#foldedThrough} counts from
  * @param expired the places of the files that have expired since
  * @param packed null only inside a checkpoint, which keeps it in an object of its own
+ * @param removals those since it was packed that left the files packed, or null for none
  */
 @Since(FilePage.FEATURE_LEVEL)
 public record FilePage(
@@ -26,12 +30,22 @@ public record FilePage(
         long foldedThrough,
 
         TreePSet<Integer> expired,
-        @Nullable PackedFiles packed) {
+        @Nullable PackedFiles packed,
+        @Since(FilePage.LEVEL_OF_REMOVALS) @Nullable List<Removal> removals) {
     public static final int FEATURE_LEVEL = 4;
+    public static final int LEVEL_OF_REMOVALS = 5;
+
+    /** @param places the words of a bit set */
+    @Since(LEVEL_OF_REMOVALS)
+    public record Removal(long instant, List<Long> places) {
+        boolean takes(int place) {
+            return place / Long.SIZE < places.size() && (places.get(place / Long.SIZE) & (1L << place)) != 0;
+        }
+    }
 
     public static FilePage of(PackedFiles files, long firstId, long instant) {
         int checksum = Envelope.checksum(files.bytes(), 0, files.bytes().length);
-        return new FilePage(instant, checksum, firstId, 0, 0, TreePSet.empty(), files);
+        return new FilePage(instant, checksum, firstId, 0, 0, TreePSet.empty(), files, null);
     }
 
     public PackedFiles files() {
@@ -39,7 +53,7 @@ public record FilePage(
     }
 
     public FilePage withPacked(@Nullable PackedFiles same) {
-        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired, same);
+        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired, same, removals);
     }
 
     /** The id after its last file's. */
@@ -53,11 +67,35 @@ public record FilePage(
     }
 
     FilePage adopted(long id, long instant, long folded) {
-        return new FilePage(packedAt, checksum, id, instant, folded, expired, packed);
+        return new FilePage(packedAt, checksum, id, instant, folded, expired, packed, removals);
     }
 
     FilePage expiring(int place) {
-        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired.plus(place), packed);
+        return new FilePage(
+                packedAt, checksum, firstId, adoptedAt, foldedThrough, expired.plus(place), packed, removals);
+    }
+
+    FilePage removing(BitSet places, long instant) {
+        List<Removal> all = new ArrayList<>(removals == null ? List.of() : removals);
+        all.add(new Removal(instant, Arrays.stream(places.toLongArray()).boxed().toList()));
+        return new FilePage(packedAt, checksum, firstId, adoptedAt, foldedThrough, expired, packed, List.copyOf(all));
+    }
+
+    long removedAt(int place) {
+        for (int i = 0; removals != null && i < removals.size(); i++) {
+            if (removals.get(i).takes(place)) {
+                return removals.get(i).instant();
+            }
+        }
+        return files().removedAt(place);
+    }
+
+    boolean anyHas(FileTrait trait) {
+        return files().anyHas(trait) || (trait == FileTrait.REMOVED && removals != null);
+    }
+
+    boolean has(int place, FileTrait trait) {
+        return trait == FileTrait.REMOVED ? removedAt(place) != DataFile.NOT_REMOVED : files().has(place, trait);
     }
 
     long idAt(int place) {
@@ -92,6 +130,6 @@ public record FilePage(
     }
 
     DataFile fileAt(int place) {
-        return files().file(place, firstId, adoptedAt, foldedThrough);
+        return files().file(place, firstId, adoptedAt, foldedThrough, removedAt(place));
     }
 }

@@ -24,19 +24,13 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
     public static final FileQuery NONE = new FileQuery(_ -> false, _ -> new BitSet(0));
 
     public static FileQuery with(FileTrait trait) {
-        return new FileQuery(
-                trait::isOf,
-                page -> where(
-                        page, page.files().anyHas(trait), place -> page.files().has(place, trait)));
+        return new FileQuery(trait::isOf, page -> where(page, page.anyHas(trait), place -> page.has(place, trait)));
     }
 
     public static FileQuery without(FileTrait trait) {
         return new FileQuery(
                 file -> !trait.isOf(file),
-                page -> where(
-                        page,
-                        !page.files().allHave(trait),
-                        place -> !page.files().has(place, trait)));
+                page -> where(page, !page.files().allHave(trait), place -> !page.has(place, trait)));
     }
 
     public static FileQuery withId(LongPredicate wanted) {
@@ -84,9 +78,7 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
         return new FileQuery(
                 file -> file.vector() instanceof VectorRef vector
                         && objects.contains(vector.slice().location()),
-                page -> page.files().anyHas(FileTrait.WITH_VECTOR)
-                        ? page.files().placesWithVectorIn(objects)
-                        : new BitSet(0));
+                page -> page.anyHas(FileTrait.WITH_VECTOR) ? page.files().placesWithVectorIn(objects) : new BitSet(0));
     }
 
     /** Below both limits. */
@@ -102,10 +94,7 @@ public record FileQuery(Predicate<DataFile> test, Function<FilePage, BitSet> pla
     public static FileQuery removedThrough(long instant) {
         return new FileQuery(
                 file -> file.removed() && file.removedAt() <= instant,
-                page -> where(
-                        page,
-                        page.files().anyHas(FileTrait.REMOVED),
-                        place -> page.files().removedAt(place) <= instant));
+                page -> where(page, page.anyHas(FileTrait.REMOVED), place -> page.removedAt(place) <= instant));
     }
 
     /** The other is asked only of the pages in which this one finds something. */

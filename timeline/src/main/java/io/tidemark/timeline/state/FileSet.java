@@ -52,6 +52,10 @@ public record FileSet(
             return new Totals(Math.addExact(files, more.files), rows + more.rows, bytes + more.bytes);
         }
 
+        Totals minus(Totals some) {
+            return new Totals(files - some.files, rows - some.rows, bytes - some.bytes);
+        }
+
         Totals plus(int sign, DataFile file) {
             return new Totals(
                     files + sign,
@@ -76,7 +80,7 @@ public record FileSet(
         if (loose.get(id) instanceof DataFile file) {
             return file.removedAt();
         }
-        return pageOf(id) instanceof FilePage page ? page.files().removedAt(page.placeOf(id)) : 0;
+        return pageOf(id) instanceof FilePage page ? page.removedAt(page.placeOf(id)) : 0;
     }
 
     /** A pass over the whole table. Prefer a query that says what is wanted. */
@@ -132,7 +136,7 @@ public record FileSet(
                         places.andNot(outdatedIn(page));
                     }
                     return places.stream()
-                            .filter(place -> !page.files().has(place, FileTrait.REMOVED))
+                            .filter(place -> !page.has(place, FileTrait.REMOVED))
                             .mapToObj(page::deletesAt);
                 }));
     }
@@ -281,6 +285,27 @@ public record FileSet(
         return with(loose.plus(id, file.withRemovedAt(instant)), nextId, live.plus(-1, file), stored, paged);
     }
 
+    /** Removes live files, and leaves those that are packed so. */
+    public FileSet removePacked(List<Long> ids, long instant) {
+        FileSet left = this;
+        Totals gone = EMPTY.live;
+        Map<Long, BitSet> placesByPage = new TreeMap<>();
+        for (long id : ids) {
+            if (!loose.containsKey(id) && pageOf(id) instanceof FilePage page) {
+                placesByPage.computeIfAbsent(page.firstId(), _ -> new BitSet()).set(page.placeOf(id));
+                gone = gone.plus(page.files().totalsAt(page.placeOf(id)));
+            } else {
+                left = left.remove(id, instant);
+            }
+        }
+        TreePMap<Long, FilePage> pages = pages();
+        for (Map.Entry<Long, BitSet> places : placesByPage.entrySet()) {
+            pages = put(
+                    pages, Objects.requireNonNull(pages.get(places.getKey())).removing(places.getValue(), instant));
+        }
+        return with(left.loose, nextId, left.live.minus(gone), stored, pages);
+    }
+
     public FileSet expire(DataFile file) {
         TreePMap<Long, FilePage> left = pageOf(file.id()) instanceof FilePage page
                 ? put(pages(), page.expiring(page.placeOf(file.id())))
@@ -310,13 +335,20 @@ public record FileSet(
     public FileSet packing(FilePage page, Collection<Long> replacedFirstIds) {
         TreePMap<Long, DataFile> changed = loose;
         FilePage current = page;
+        Map<Long, BitSet> removals = new TreeMap<>();
         for (int place = 0; place < page.files().count(); place++) {
             long id = page.idAt(place);
-            if (removedAt(id) == 0) {
+            long removal = removedAt(id);
+            if (removal == 0) {
                 current = current.expiring(place);
-            } else if (loose.get(id) instanceof DataFile file && file.equals(page.fileAt(place))) {
-                changed = changed.minus(id);
+            } else if (loose.get(id) instanceof DataFile file) {
+                changed = file.equals(page.fileAt(place)) ? changed.minus(id) : changed;
+            } else if (removal != page.removedAt(place)) {
+                removals.computeIfAbsent(removal, _ -> new BitSet()).set(place);
             }
+        }
+        for (Map.Entry<Long, BitSet> removal : removals.entrySet()) {
+            current = current.removing(removal.getValue(), removal.getKey());
         }
         return with(changed, nextId, live, stored, put(pages().minusAll(replacedFirstIds), current));
     }

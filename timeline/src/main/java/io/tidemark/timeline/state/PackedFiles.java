@@ -209,6 +209,10 @@ public final class PackedFiles {
         return new FileSet.Totals(count(), summary.get(1), summary.get(2));
     }
 
+    FileSet.Totals totalsAt(int place) {
+        return new FileSet.Totals(1, rows.get(place), sizes.get(place));
+    }
+
     Numbers ids() {
         return ids;
     }
@@ -235,8 +239,8 @@ public final class PackedFiles {
                 blockSums.get(place));
     }
 
-    /** The other arguments are added to what was packed. */
-    DataFile file(int place, long firstId, long instant, long folded) {
+    /** The id and the next two instants are added to what was packed. */
+    DataFile file(int place, long firstId, long instant, long folded, long removal) {
         VectorRef vector = vectorLocations.get(place) instanceof String location
                 ? new VectorRef(
                         new Slice(location, vectorOffsets.get(place), vectorLengths.get(place)),
@@ -249,7 +253,7 @@ public final class PackedFiles {
                 source(place),
                 instant + addedAt.get(place),
                 parts.getInt(place),
-                removedAt(place),
+                removal,
                 folded + foldedThrough.get(place),
                 vector,
                 has(place, FileTrait.REGISTERED),

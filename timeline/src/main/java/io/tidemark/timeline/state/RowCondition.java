@@ -3,9 +3,6 @@ package io.tidemark.timeline.state;
 import io.tidemark.core.Since;
 import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.run.IndexSpec;
-import java.util.HexFormat;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -16,8 +13,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A condition on the keys that an index has, or would have.
@@ -27,7 +27,10 @@ import java.util.zip.InflaterInputStream;
  *     and as a list it takes thirty times the heap of its request.
  */
 @Since(Deletion.FEATURE_LEVEL)
-public record RowCondition(IndexSpec keys, List<Range> ranges, @Since(RowCondition.LEVEL_OF_PACKING) @Nullable String packed) {
+public record RowCondition(
+        IndexSpec keys,
+        List<Range> ranges,
+        @Since(RowCondition.LEVEL_OF_PACKING) @Nullable String packed) {
     static final int LEVEL_OF_PACKING = 5;
 
     private static final int MOST_UNPACKED = 2;
@@ -73,7 +76,8 @@ public record RowCondition(IndexSpec keys, List<Range> ranges, @Since(RowConditi
     }
 
     private static List<KeyRange> unpack(String packed) {
-        ByteArrayInputStream bytes = new ByteArrayInputStream(Base64.getDecoder().decode(packed));
+        ByteArrayInputStream bytes =
+                new ByteArrayInputStream(Base64.getDecoder().decode(packed));
         try (DataInputStream in = new DataInputStream(new BufferedInputStream(new InflaterInputStream(bytes)))) {
             List<KeyRange> ranges = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {

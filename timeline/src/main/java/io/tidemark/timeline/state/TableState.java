@@ -5,6 +5,7 @@ import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +98,11 @@ public record TableState(
         return file == null ? null : tail.current(file);
     }
 
+    /** None of them may have expired. */
+    public List<DataFile> filesOf(List<Long> ids) {
+        return ids.stream().map(id -> Objects.requireNonNull(file(id))).toList();
+    }
+
     /** In id order. See {@link #listable}. */
     public Stream<DataFile> filesAt(long at) {
         return listable(filesAt(at, FileQuery.ANY));
@@ -132,11 +138,29 @@ public record TableState(
         });
     }
 
+    /** Throws {@code too_large} as soon as there are more than would fit the heap. */
+    public <T> List<T> listed(Stream<T> someFiles) {
+        List<T> list = new ArrayList<>();
+        someFiles.forEach(file -> {
+            requireListable(list.size() + 1L);
+            list.add(file);
+        });
+        return list;
+    }
+
     /** All of {@link #retainedFiles}, in lists that fit the heap. */
     public Stream<List<DataFile>> retainedFilesInSteps() {
-        return retainedFiles(FileQuery.ANY)
-                .gather(Gatherers.windowFixed(
-                        Math.clamp(mostListed() / 32, 1, files.stored().files() + 1)));
+        return inSteps(retainedFiles(FileQuery.ANY));
+    }
+
+    /** Files, or their ids, in lists that fit the heap unpacked. */
+    public <T> Stream<List<T>> inSteps(Stream<T> some) {
+        return some.gather(Gatherers.windowFixed(filesPerStep()));
+    }
+
+    /** So many files can be unpacked beside all other work. */
+    public int filesPerStep() {
+        return Math.clamp(mostListed() / 32, 1, files.stored().files() + 1);
     }
 
     /** Whether so many files would fit this process's heap unpacked. */
@@ -158,6 +182,10 @@ public record TableState(
 
     public Stream<DataFile> retainedFiles(long fromId, long toId) {
         return retained(files.between(fromId, toId));
+    }
+
+    public Stream<DataFile> retainedFiles(long fromId, long toId, FileQuery query) {
+        return retained(files.between(fromId, toId, query));
     }
 
     public Stream<DataFile> retainedFiles(FileTrait trait) {

@@ -89,6 +89,12 @@ class FileSetTest {
         if (old.removed()) {
             return files -> files.expire(old);
         }
+        if (random.nextInt(3) == 0) {
+            List<Long> ids = set.between(old.id(), old.id() + 3, FileQuery.without(FileTrait.REMOVED))
+                    .map(DataFile::id)
+                    .toList();
+            return files -> files.removePacked(ids, instant);
+        }
         return random.nextBoolean()
                 ? files -> files.remove(old.id(), instant)
                 : files -> files.replace((fresh.vector() instanceof VectorRef grown ? old.withVector(grown) : old)
@@ -102,6 +108,7 @@ class FileSetTest {
         long earlier = dice.nextLong(instant + 1);
         List<Object> answers = new ArrayList<>(List.of(
                 set.all().toList(),
+                set.live(),
                 set.count(from, to),
                 set.addedAt(earlier).size(),
                 List.copyOf(set.addedAt(earlier)),
@@ -120,6 +127,8 @@ class FileSetTest {
                 set.vectorObjects().distinct().sorted().limit(2).collect(Collectors.toSet()));
         for (FileQuery query : List.of(
                 FileQuery.ANY,
+                FileQuery.with(FileTrait.REMOVED),
+                FileQuery.without(FileTrait.REMOVED),
                 inObjects,
                 FileQuery.withDeletes(old),
                 FileQuery.withDeletes(file -> file.sinceMillis() > time),
@@ -176,6 +185,7 @@ class FileSetTest {
             case "int" -> random.nextInt() >> random.nextInt(32);
             case "boolean" -> random.nextBoolean();
             case "String" -> text();
+            case "List" -> List.of(text());
             case "Map" -> Map.of(1, text(), 2, text());
             default -> any(field.getType());
         };

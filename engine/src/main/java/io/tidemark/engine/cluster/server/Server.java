@@ -77,7 +77,7 @@ public final class Server implements AutoCloseable {
 
     public Server(NodeContext node, String url, ImportPolicy imports, Membership membership, LogMemory memory) {
         WritesInFlight writes = new WritesInFlight(node.scheduler());
-        this.fileRoom = new FileRoom(membership::smallestServerHeapBytes, this::heldTables);
+        this.fileRoom = new FileRoom(node.scheduler().heap(), membership::smallestServerHeapBytes, this::heldTables);
         TaskBoard board = new TaskBoard(node.scheduler(), writes);
         Neighbours neighbours = new Neighbours(membership::liveServers, board::workerUrls, membership::agreedLevel);
         this.host = new Host(
@@ -124,7 +124,10 @@ public final class Server implements AutoCloseable {
                 host.lifetime(),
                 () -> Writers.of(knownTables(), host.node().scheduler().nowMillis()));
         host.lifetime().repeat("Finding tables", DISCOVERY_INTERVAL, tables::readAgenda);
-        host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, tables::review);
+        host.lifetime().repeat("Opening and closing tables", TABLE_REVIEW_INTERVAL, () -> {
+            fileRoom.fitCaches();
+            tables.review();
+        });
     }
 
     /** Returns when the first tables that are awake have loaded, or have failed to. A large one takes many seconds. */

@@ -19,19 +19,26 @@ class OneAtATimeTest {
     @Test
     void aTaskWhoseFilesCrowdEachOtherOutReadsThemInTurn() {
         try (SystemScheduler scheduler = new SystemScheduler()) {
-            NodeContext node = new NodeContext(scheduler, new MemoryStore(), new ReadCache(scheduler, 0),
-                    (_, _, _) -> new byte[0], new SimpleMeterRegistry(), Settings.DEFAULT);
+            NodeContext node = new NodeContext(
+                    scheduler,
+                    new MemoryStore(),
+                    new ReadCache(scheduler, 0),
+                    (_, _, _) -> new byte[0],
+                    new SimpleMeterRegistry(),
+                    Settings.DEFAULT);
             Semaphore room = new Semaphore(1);
             List<Integer> files = List.of(1, 2, 3);
 
-            List<Integer> read = OneAtATime.ifCrowded(node, context -> context.scheduler().map(files, 8, file -> {
-                if (!room.tryAcquire()) {
-                    throw new NoRoomException(ErrorCode.UNAVAILABLE, "Another file has the memory");
-                }
-                scheduler.sleep(Duration.ofMillis(200));
-                room.release();
-                return file;
-            }));
+            List<Integer> read = OneAtATime.ifCrowded(
+                    node,
+                    context -> context.scheduler().map(files, 8, file -> {
+                        if (!room.tryAcquire()) {
+                            throw new NoRoomException(ErrorCode.UNAVAILABLE, "Another file has the memory");
+                        }
+                        scheduler.sleep(Duration.ofMillis(200));
+                        room.release();
+                        return file;
+                    }));
 
             assertThat(read).isEqualTo(files);
         }

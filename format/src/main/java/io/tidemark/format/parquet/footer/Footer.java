@@ -26,6 +26,7 @@ public record Footer(
         @Nullable String geoNote) {
     public static final String GEO_NOTE = "geo";
 
+    private static final int BYTES_OF_ANY = 400;
     private static final int BYTES_PER_LEAF = 400;
     private static final int BYTES_PER_CHUNK = 88;
 
@@ -71,7 +72,8 @@ public record Footer(
     }
 
     public long sizeInBytes() {
-        return schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK)
+        return BYTES_OF_ANY
+                + schema.leaves().size() * (BYTES_PER_LEAF + (long) groups.size() * BYTES_PER_CHUNK)
                 + (geoNote == null ? 0 : geoNote.length());
     }
 
