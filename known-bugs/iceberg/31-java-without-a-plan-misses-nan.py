@@ -9,7 +9,7 @@ from rig.engines import Spark
 def case(site):
     node = site.node()
     node.create("t", {"id": "long", "d": "double"})
-    others = [site.put(f"{n}.parquet", {"id": [0, 0], "d": [0.5, math.nan]}) for n in range(256)]
+    others = [site.put(f"{n}.parquet", {"id": [0, 0, 0], "d": [0.5, 1.5, math.nan]}) for n in range(256)]
     files = [site.put("a.parquet", {"id": [1, 2, 3], "d": [1.0, 2.0, math.nan]}), *others]
     node.commit("t", files=[file.as_uri() for file in files])
     try:

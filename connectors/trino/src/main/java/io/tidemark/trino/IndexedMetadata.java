@@ -127,8 +127,9 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
     @Override
     public ConnectorInsertTableHandle beginInsert(
             ConnectorSession session, ConnectorTableHandle table, List<ColumnHandle> columns, RetryMode retries) {
+        ConnectorInsertTableHandle begun = super.beginInsert(session, table, columns, retries);
         reportReadsOf(table);
-        return super.beginInsert(session, table, columns, retries);
+        return begun;
     }
 
     @Override
@@ -137,11 +138,12 @@ final class IndexedMetadata extends ClassLoaderSafeConnectorMetadata {
             ConnectorTableHandle table,
             Map<Integer, Collection<ColumnHandle>> updated,
             RetryMode retries) {
+        ConnectorMergeTableHandle begun = super.beginMerge(session, table, updated, retries);
         reportReadsOf(table);
-        return super.beginMerge(session, table, updated, retries);
+        return begun;
     }
 
-    /** Tidemark's catalog judges a write by the scans that it has heard of, and Iceberg makes none for rows from an index. */
+    /** Tidemark's catalog judges a write by the scans after its beginning, and Iceberg makes none for rows from an index. */
     private void reportReadsOf(ConnectorTableHandle written) {
         reads.forEach((read, scan) -> {
             if (read.getKey().equals(((IcebergTableHandle) written).getSchemaTableName())) {
