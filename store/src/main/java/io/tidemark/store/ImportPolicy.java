@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which files may be taken in place, and gives each of them one spelling. */
 public final class ImportPolicy {
+
     private final List<String> allowed;
     private final List<String> own;
     private final @Nullable Predicate<String> namedByCatalogs;
@@ -124,6 +126,7 @@ public final class ImportPolicy {
     }
 
     private static Optional<String> canonical(String uri) {
+        Locations.checkLength(uri);
         if (Locations.isS3Uri(uri)) {
             S3Address address = S3Address.ofForeign(uri);
             if (address.endpoint() != null) {
@@ -146,8 +149,15 @@ public final class ImportPolicy {
 
     private static Path withoutLinks(Path path) throws IOException {
         Path existing = path;
-        while (!Files.exists(existing, LinkOption.NOFOLLOW_LINKS) && existing.getParent() != null) {
-            existing = existing.getParent();
+        if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+            // From the root, since a path may have thousands of names that are not there.
+            existing = Objects.requireNonNull(path.getRoot());
+            for (Path name : path) {
+                if (!Files.exists(existing.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+                    break;
+                }
+                existing = existing.resolve(name);
+            }
         }
         return existing.toRealPath().resolve(existing.relativize(path));
     }

@@ -14,7 +14,17 @@ public final class Locations {
     private static final Pattern HADOOP_S3_SCHEME = Pattern.compile("^s3[an]://");
     private static final Pattern ANY_SCHEME = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*:/");
 
+    /** Linux takes paths of 4,096 bytes, each of which may be percent-encoded. */
+    private static final int MOST_CHARACTERS = 16 << 10;
+
     private Locations() {}
+
+    /** Parsing a path takes many times its length. */
+    public static void checkLength(String location) {
+        if (location.length() > MOST_CHARACTERS) {
+            throw ErrorCode.INVALID.error("Invalid location: it has over " + MOST_CHARACTERS + " characters");
+        }
+    }
 
     /** Hadoop, and so Spark and Flink, spell S3 as {@code s3a} or {@code s3n}. */
     public static String withPlainScheme(String uri) {

@@ -6,6 +6,7 @@ import io.tidemark.core.HighWater;
 import io.tidemark.core.Lookahead;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.RowSize;
+import io.tidemark.format.schema.Types;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -25,6 +26,9 @@ public final class PartSeries {
 
     /** A value is copied as UTF-8, into a page, into a dictionary and into the file's bounds. */
     private static final int COPIES_OF_A_ROW = 6;
+
+    /** What a file's writer and its footer take for each stored column, however few rows it has. */
+    private static final int BYTES_PER_FIELD = 3 << 10;
 
     private TableSpec table;
     private final PartKind kind;
@@ -47,6 +51,13 @@ public final class PartSeries {
         this.partMemory = new HighWater(memory);
         this.rowMemory = new HighWater(memory);
         this.keys = keysOf(table, kind);
+        memory.take(BYTES_PER_FIELD * fieldsIn(kind.columns(table.schema())));
+    }
+
+    private static long fieldsIn(List<Column> columns) {
+        return columns.stream()
+                .mapToLong(column -> column.type().nested() ? fieldsIn(Types.children(column.type())) : 1)
+                .sum();
     }
 
     private static List<EntrySize> keysOf(TableSpec table, PartKind kind) {

@@ -3,6 +3,8 @@ package io.tidemark.format.schema;
 import io.tidemark.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -17,8 +19,9 @@ public final class Schemas {
             throw ErrorCode.INVALID.error("Invalid table: give it at least one column");
         }
         List<Column> columns = new ArrayList<>();
+        NavigableSet<String> names = namesOf(columns);
         for (ColumnDefinition definition : definitions) {
-            checkDefinition(definition, columns);
+            checkDefinition(definition, columns.size() + 1, names);
             boolean required = definition.required() || key.stream().anyMatch(definition.name()::equals);
             columns.add(new Column(0, definition.name(), Types.parse(definition.type()), required));
         }
@@ -38,7 +41,7 @@ public final class Schemas {
     }
 
     public static Schema withColumn(Schema schema, ColumnDefinition definition) {
-        checkDefinition(definition, schema.columns());
+        checkDefinition(definition, schema.columns().size() + 1, namesOf(schema.columns()));
         if (definition.required()) {
             throw ErrorCode.INVALID.error("Cannot add '" + definition.name()
                     + "' as a required column: it is null in existing rows. Add it as optional.");
@@ -58,19 +61,23 @@ public final class Schemas {
         return highest;
     }
 
-    private static void checkDefinition(ColumnDefinition definition, List<Column> others) {
+    /** Files and CSV headers are matched in any letter case. */
+    private static NavigableSet<String> namesOf(List<Column> columns) {
+        NavigableSet<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        columns.forEach(column -> names.add(column.name()));
+        return names;
+    }
+
+    /** Adds its name to the names. */
+    private static void checkDefinition(ColumnDefinition definition, int number, NavigableSet<String> names) {
         String name = definition.name();
         if (name == null || name.isBlank() || definition.type() == null) {
-            throw ErrorCode.INVALID.error(
-                    "Invalid column number " + (others.size() + 1) + ": give it a name and a type");
+            throw ErrorCode.INVALID.error("Invalid column number " + number + ": give it a name and a type");
         }
         Values.utf8(name);
-        for (Column other : others) {
-            // Files and CSV headers are matched in any letter case.
-            if (other.name().equalsIgnoreCase(name)) {
-                throw ErrorCode.INVALID.error(
-                        "Invalid column '" + name + "': the table already has a column '" + other.name() + "'");
-            }
+        if (!names.add(name)) {
+            throw ErrorCode.INVALID.error(
+                    "Invalid column '" + name + "': the table already has a column '" + names.floor(name) + "'");
         }
     }
 

@@ -2,6 +2,8 @@ package io.tidemark.format.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Heap;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.Slice;
 import io.tidemark.store.wrapper.RequestKind;
@@ -23,6 +25,20 @@ class KeptPiecesTest {
         long withNone = bytesReadByMerge(layout, 0);
         assertThat(bytesReadByMerge(layout, withNone / 2)).isBetween(withNone / 3, withNone * 3 / 4);
         assertThat(bytesReadByMerge(layout, 2 * withNone)).isZero();
+    }
+
+    @Test
+    void keptPiecesAreCountedAndGiveWayInAFullHeap() {
+        Heap heap = new Heap(1 << 20);
+        KeptPieces counted = new KeptPieces(new MemoryStore(), PieceSpace.inHeap(1 << 20), heap);
+        counted.keep("a", 0, new byte[1000], 1000);
+        assertThat(heap.heldOf(HeapAccount.ALL)).isEqualTo(1000);
+
+        heap.claim(HeapAccount.SORTS).set(heap.sizeOf(HeapAccount.LASTING) - 1500);
+        counted.keep("b", 0, new byte[1000], 1000);
+
+        assertThat(counted.has(new Slice("a", 0, 1000))).isFalse();
+        assertThat(counted.has(new Slice("b", 0, 1000))).isTrue();
     }
 
     @Test

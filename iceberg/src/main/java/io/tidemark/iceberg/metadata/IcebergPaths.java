@@ -32,6 +32,7 @@ public final class IcebergPaths {
     }
 
     public static String toUri(String path) {
+        Locations.checkLength(path);
         String local = FILE_SCHEME.matcher(path).replaceFirst("");
         if (local.startsWith("/") && !local.startsWith("//")) {
             return Path.of(local).normalize().toUri().toString();

@@ -18,6 +18,8 @@ import io.tidemark.timeline.state.TableHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
@@ -62,13 +64,14 @@ public final class TableHeaders {
                                 new ColumnDefinition(column.name(), Types.name(column.type()), column.required()))
                         .toList(),
                 key);
+        Set<String> required = checked.columns().stream()
+                .filter(Column::required)
+                .map(Column::name)
+                .collect(Collectors.toSet());
         Schema keyless = new Schema(
                 columns.stream()
-                        .map(column -> new Column(
-                                column.id(),
-                                column.name(),
-                                column.type(),
-                                checked.column(column.name()).required()))
+                        .map(column ->
+                                new Column(column.id(), column.name(), column.type(), required.contains(column.name())))
                         .toList(),
                 List.of());
         return new Schema(

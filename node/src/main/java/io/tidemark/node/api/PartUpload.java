@@ -18,6 +18,7 @@ import io.tidemark.format.text.InputRules;
 import io.tidemark.format.text.MediaType;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.node.http.Exchange;
+import io.tidemark.node.http.Lane;
 import io.tidemark.timeline.state.TableState;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -36,12 +37,13 @@ final class PartUpload implements Allowance {
     private static final int PARTS_PER_POOL = 5;
 
     private static final long MOST_PART_BYTES = 256 << 20;
-    private static final long STEP_BYTES = 1 << 20;
+    private static final long LARGEST_STEP_BYTES = 1 << 20;
 
     private static final Pattern MISSING_COLUMNS = Pattern.compile("(?i);\\s*missing-columns\\s*=\\s*\"?([^\";,\\s]*)");
 
     private final Exchange exchange;
     private final long poolBytes;
+    private final long stepBytes;
     private final Omissions omissions;
     private long takenBytes;
 
@@ -49,6 +51,8 @@ final class PartUpload implements Allowance {
         this.exchange = exchange;
         this.omissions = new Omissions(saidIn(exchange.header("Content-Type").orElse("")));
         this.poolBytes = exchange.sizeOf(HeapAccount.PARTS);
+        // All uploads can take their free step at once, and narrow rows take twice their estimate.
+        this.stepBytes = Math.clamp(poolBytes / 2 / Lane.UPLOAD.maxConcurrent(), 1, LARGEST_STEP_BYTES);
     }
 
     /** Returns the token. */
@@ -118,6 +122,6 @@ final class PartUpload implements Allowance {
                             + " MiB, a quarter of this server's heap. Write it with smaller pages or rows, or give the servers more memory.");
         }
         // Rounding down leaves the first step free, so small parts never wait.
-        exchange.reserveMemory(HeapAccount.PARTS, takenBytes / STEP_BYTES * STEP_BYTES);
+        exchange.reserveMemory(HeapAccount.PARTS, takenBytes / stepBytes * stepBytes);
     }
 }

@@ -146,7 +146,9 @@ final class Admission {
 
         /** Makes room for what the whole body turns into. */
         void allowParsing(byte[] body) {
-            long bytes = lane.takesJson() ? JsonSize.inHeap(body) : 0;
+            long bytes = lane.takesJson()
+                    ? JsonSize.inHeap(body) + (bodies == HeapAccount.BODIES ? 0 : JsonSize.asKeys(body))
+                    : 0;
             HeapAccount beyond = bodies == HeapAccount.BODIES ? HeapAccount.HUGE_BODIES : HeapAccount.HUGE_READS;
             refuseOver(
                     bodies, beyond, bytes, "The request's body has too many values", "Split it into several requests");

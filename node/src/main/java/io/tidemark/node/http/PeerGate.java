@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** Keeps every internal route from callers that have not shown that they use this node's store. */
 public final class PeerGate {
+    private static final int LONGEST_INTRODUCTION = 4096;
+
     private final Doorkeeper doorkeeper;
 
     public PeerGate(Proofs proofs, String url, Scheduler scheduler) {
@@ -20,8 +22,21 @@ public final class PeerGate {
     public List<Route> guarding(List<Route> routes) {
         return Stream.concat(
                         routes.stream().map(route -> route.lane() == Lane.INTERNAL ? guarded(route) : route),
-                        Stream.of(HttpTransport.route(HttpTransport.INTRODUCTION_PATH, doorkeeper::answer)))
+                        Stream.of(introductions()))
                 .toList();
+    }
+
+    /** Its caller has proved nothing yet, so it does not get the limit of a node's messages. */
+    private Route introductions() {
+        Route route = HttpTransport.route(HttpTransport.INTRODUCTION_PATH, doorkeeper::answer);
+        return route.running(exchange -> {
+            if (exchange.header("Content-Length").map(Long::parseLong).orElse(Long.MAX_VALUE) > LONGEST_INTRODUCTION) {
+                Protocol.check(exchange.header(Protocol.HEADER), exchange.clientAddress());
+                throw ErrorCode.TOO_LARGE.error(
+                        "An introduction must state a length of up to " + LONGEST_INTRODUCTION + " bytes");
+            }
+            route.action().handle(exchange);
+        });
     }
 
     private Route guarded(Route route) {

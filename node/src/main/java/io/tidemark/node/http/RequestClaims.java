@@ -13,6 +13,7 @@ import java.util.Objects;
 final class RequestClaims {
     private static final Duration MOVE_AFTER = Duration.ofMillis(200);
     private static final Duration BETWEEN_REFUSALS = Duration.ofMillis(200);
+    private static final int FEW_HOLDERS = 8;
     private static final long LOOK_AGAIN_MILLIS = 50;
 
     private final Heap heap;
@@ -57,7 +58,10 @@ final class RequestClaims {
         if (!claimsOn(account).containsKey(ticket)) {
             return true;
         }
-        boolean due = System.nanoTime() - lastRefusalNanos >= BETWEEN_REFUSALS.toNanos();
+        // Among hundreds, what one gives back does for few of the rest.
+        long gapNanos =
+                BETWEEN_REFUSALS.toNanos() / Math.max(1, claimsOn(account).size() / FEW_HOLDERS);
+        boolean due = System.nanoTime() - lastRefusalNanos >= gapNanos;
         if (due) {
             lastRefusalNanos = System.nanoTime();
         }
