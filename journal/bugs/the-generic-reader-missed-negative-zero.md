@@ -11,3 +11,5 @@
 **The cost.** A program can no longer tell the zeros apart by a filter.
 
 **The test** is `ManifestReadersTest.underAPlanEveryComparisonTakesBothZerosForEqual`.
+
+`ExtremesTest` had demanded Iceberg's order of the zeros, and so the bug. It runs the same filters, and now takes the zeros for equal, as the manual does.

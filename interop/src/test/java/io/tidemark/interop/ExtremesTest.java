@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,16 +119,28 @@ class ExtremesTest {
         if (table.schema().findType("v").isNestedType()) {
             return;
         }
+        Map<Object, Object> unsigned = new TreeMap<>(right);
+        unsigned.replaceAll((_, value) -> withUnsignedZero(value));
+        Iterator<Expression> meant = filters(unsigned).iterator();
         for (Expression filter : filters(right)) {
-            Evaluator evaluator = new Evaluator(table.schema().asStruct(), filter);
+            Evaluator evaluator = new Evaluator(table.schema().asStruct(), meant.next());
             Map<Object, Object> matches = new TreeMap<>(right);
             matches.values().removeIf(value -> {
                 Record row = GenericRecord.create(table.schema());
-                row.setField("v", value == null ? null : IcebergSchemas.toInternal(value));
+                row.setField("v", value == null ? null : IcebergSchemas.toInternal(withUnsignedZero(value)));
                 return !evaluator.eval(row);
             });
             assertThat(read(table, filter)).as("%s: %s", name, filter).isEqualTo(matches);
         }
+    }
+
+    /** The two zeros are equal, though not to Iceberg's evaluator. */
+    private static Object withUnsignedZero(Object value) {
+        return switch (value) {
+            case Float number -> number + 0f;
+            case Double number -> number + 0d;
+            case null, default -> value;
+        };
     }
 
     private static List<Expression> filters(Map<Object, Object> rows) {
