@@ -65,6 +65,17 @@ class WrappersTest extends StoreContract {
     }
 
     @Test
+    void aListingOfALogOrOfTheCatalogIsSentAgainWhileItHangs() {
+        for (String folder : List.of("witness/t/", "log/t/checkpoints/", "catalog/@panel/", "nodes/")) {
+            AtomicInteger attempts = new AtomicInteger();
+            ObjectStore hangsOnce = hanging(RequestKind.LIST, 1, attempts);
+            hangsOnce.put(folder + "1", bytes(9));
+            assertThat(new HedgedStore(hangsOnce, scheduler).list(folder, 1)).hasSize(1);
+            assertThat(attempts).hasValueGreaterThan(1);
+        }
+    }
+
+    @Test
     void aStoreThatIsSwampedGetsFewHedges() {
         AtomicInteger requests = new AtomicInteger();
         ObjectStore slow = new ForwardingStore(new MemoryStore()) {

@@ -3,10 +3,16 @@ package io.tidemark.simulation.reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.ReadPin;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.world.Call;
+import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Retention;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CutOffSequencerTest {
@@ -35,6 +41,49 @@ class CutOffSequencerTest {
                 }
             }
             story.cluster.faults().heal();
+        });
+    }
+
+    @Test
+    void aSequencerThatNeverRestsGivesWayToo() {
+        Story.tellOfQuickNodes(1, 2, Story.schema(List.of(), "id long"), story -> {
+            story.write(Story.row(0L));
+            Machine first = story.cluster.sequencer();
+            Machine other = story.cluster.servers().stream()
+                    .filter(server -> !server.equals(first))
+                    .findFirst()
+                    .orElseThrow();
+            story.client.through(other).table();
+            long epoch = story.state().leader().epoch();
+            long began = story.cluster.world().nanos();
+            story.cluster.faults().cut(first.name(), other.name(), Duration.ofSeconds(8));
+            story.cluster.faults().cut(other.name(), first.name(), Duration.ofSeconds(8));
+            // It loses every race for the next slot.
+            delayEach(story, call -> call.from().startsWith(other.name()) && call.writes());
+            List<CompletableFuture<Boolean>> writers = IntStream.range(0, 12)
+                    .mapToObj(_ -> story.meanwhile(client -> {
+                        while (story.state().leader().epoch() == epoch
+                                && story.cluster.world().nanos() - began < 9e9) {
+                            client.through(first).execute(new ReadPin.Take());
+                        }
+                        return true;
+                    }))
+                    .toList();
+
+            story.client.process().sleep(Duration.ofSeconds(8));
+
+            assertThat(story.state().leader().epoch()).isGreaterThan(epoch);
+            writers.forEach(story::outcomeOf);
+        });
+    }
+
+    private static void delayEach(Story story, Predicate<Call> calls) {
+        Hold hold = story.hold(calls);
+        story.client.process().start(() -> {
+            story.reach(hold);
+            delayEach(story, calls);
+            story.client.process().sleep(Duration.ofMillis(200));
+            hold.release();
         });
     }
 }

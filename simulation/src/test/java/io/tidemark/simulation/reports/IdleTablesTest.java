@@ -29,6 +29,8 @@ import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.wrapper.CountingStore;
+import io.tidemark.store.wrapper.ForwardingStore;
+import io.tidemark.store.wrapper.RequestKind;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
@@ -44,6 +46,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,7 +62,15 @@ class IdleTablesTest {
     private final Faults faults = new Faults(world);
     private final SimulatedProcess user = new SimulatedProcess(world, faults, "user");
     private final ObjectStore objects = new MemoryStore();
-    private final CountingStore store = new CountingStore(objects);
+    private final CountingStore store = new CountingStore(new ForwardingStore(objects) {
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            if (storeIsAway) {
+                throw ErrorCode.UNAVAILABLE.error("Away");
+            }
+            return request.get();
+        }
+    });
     private final ModelSource source = new ModelSource(PLAIN, objects, world::nanos);
     private final SourceWriter writer = new SourceWriter(source, world, () -> List.<Object[]>of(Story.row("a", 1L)));
     private final Map<String, Server> servers = new TreeMap<>();
@@ -66,6 +78,32 @@ class IdleTablesTest {
     private final List<String> ids = new ArrayList<>();
     private Settings settings = Settings.DEFAULT.with(Map.of("open_tables", "1"));
     private int pings;
+    private boolean storeIsAway;
+
+    @Test
+    void aRestingTablesKnownInstantIsReadWhileTheStoreIsAway() {
+        settings = Settings.DEFAULT.with(Map.of("open_tables", "8"));
+        tell(() -> {
+            follow(12);
+            user.sleep(CYCLE.multipliedBy(3));
+            TableState table = states().stream()
+                    .filter(state -> state.leader().resting())
+                    .findFirst()
+                    .orElseThrow();
+            user.await(process("a").launch(() -> {
+                for (int read = 0; read < 80; read++) {
+                    storeIsAway = read >= 60;
+                    assertThat(server("a")
+                                    .reader(table.name())
+                                    .source()
+                                    .including(table.instant())
+                                    .id())
+                            .isEqualTo(table.id());
+                    process("a").sleep(Duration.ofMillis(250));
+                }
+            }));
+        });
+    }
 
     @Test
     void aRestingTableCostsOneLookInACycleAndNothingElse() {

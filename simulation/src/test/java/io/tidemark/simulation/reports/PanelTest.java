@@ -10,6 +10,7 @@ import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.DropTable;
+import io.tidemark.engine.command.ReadPin;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.lookup.TableSource;
@@ -380,6 +381,23 @@ class PanelTest {
                     () -> table.retainedFiles()
                             .noneMatch(
                                     file -> story.cluster.stores(file.source().location())));
+        });
+    }
+
+    @Test
+    void aChangeThatWaitsForTheStoreEndsNoReadsOfAKnownInstant() {
+        tell(3, story -> {
+            ReadOptions known = ReadOptions.LATEST.withAt(story.client.table().instant());
+            Machine sequencer = story.cluster.sequencer();
+            story.cluster.machines().forEach(node -> cut(story, node.name(), Call.STORE));
+            CompletableFuture<Boolean> change = story.meanwhile(
+                    other -> Client.succeeds(() -> other.through(sequencer).execute(new ReadPin.Take())));
+            story.client.process().sleep(Duration.ofSeconds(7));
+            for (Machine server : story.cluster.servers()) {
+                assertThat(tagsOn(story, server, known)).containsExactly("old");
+            }
+            story.cluster.faults().heal();
+            story.outcomeOf(change);
         });
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.store.health;
 
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.StoreFault;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
@@ -158,6 +159,13 @@ public final class ClusterHealth implements StoreHealth {
     }
 
     @Override
+    public Optional<TidemarkException> longSilenceOf(String location) {
+        return !Locations.isUri(location) && holder.apply(location) instanceof WatchedStore store
+                ? store.longSilence()
+                : Optional.empty();
+    }
+
+    @Override
     public void requireClaimBeside(String location) {
         // No record can be written while the store of the log is blank.
         memberOf(location, holder)
@@ -179,9 +187,8 @@ public final class ClusterHealth implements StoreHealth {
 
     @Override
     public List<StoreTrouble> silences() {
-        return inUse().filter(member ->
-                        member.store.presence().filter(Presence::isSilent).isPresent())
-                .map(member -> member.troubleOf(new Outstanding.Trouble("It does not answer", true)))
+        return inUse().filter(member -> member.store.isSilent())
+                .map(member -> member.troubleOf(new Outstanding.Trouble(member.store.whySilent(), true)))
                 .toList();
     }
 

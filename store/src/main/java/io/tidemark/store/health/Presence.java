@@ -79,7 +79,7 @@ final class Presence {
         return quietTicks >= TICKS_UNTIL_LONG_AWAY;
     }
 
-    private static boolean isAnAnswer(TidemarkException error) {
+    static boolean isAnAnswer(TidemarkException error) {
         return error.code() != ErrorCode.UNAVAILABLE || StoreFault.is(StoreFault.Kind.THROTTLED, error);
     }
 

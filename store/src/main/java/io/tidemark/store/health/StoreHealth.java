@@ -1,7 +1,9 @@
 package io.tidemark.store.health;
 
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Twins;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -67,6 +69,11 @@ public interface StoreHealth {
 
     /** For one who waits for a read, which may hang for minutes. */
     default void failIfAway(String location) {}
+
+    /** The error to give up with, if the store of that object has answered nothing for ten seconds. */
+    default Optional<TidemarkException> longSilenceOf(String location) {
+        return Optional.empty();
+    }
 
     /** Throws unless the store of that object still has its claim, which a blank disk lacks. */
     default void requireClaimBeside(String location) {}

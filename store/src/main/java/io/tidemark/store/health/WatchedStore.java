@@ -36,6 +36,10 @@ public final class WatchedStore extends ForwardingStore {
     private static final double BYTES_PER_ROUND_TRIP = 1 << 20;
     private static final int WRITES_REMEMBERED = 5;
 
+    private static final Duration DOUBT = Duration.ofMillis(300);
+    private static final Duration SILENCE = Duration.ofSeconds(1);
+    private static final Duration LONG_SILENCE = Duration.ofSeconds(10);
+
     private final Scheduler scheduler;
     private final Outstanding reads;
     private final Outstanding writes;
@@ -43,6 +47,7 @@ public final class WatchedStore extends ForwardingStore {
     private final Outstanding listings;
     private final Deque<Duration> writeTimes = new ArrayDeque<>();
     private final @Nullable Presence presence;
+    private final Silence silence;
     private final boolean doubtsAbsence;
     private final boolean bucket;
     private volatile @Nullable Runnable unpassedCheck;
@@ -63,6 +68,7 @@ public final class WatchedStore extends ForwardingStore {
         this.writes = new Outstanding(scheduler);
         this.logPuts = new Outstanding(scheduler);
         this.listings = new Outstanding(scheduler);
+        this.silence = new Silence(scheduler);
         this.unpassedCheck = check;
         this.presence = check == null ? null : new Presence(scheduler, claimed(() -> requireClaim(inner)));
     }
@@ -103,6 +109,28 @@ public final class WatchedStore extends ForwardingStore {
         }
     }
 
+    /** One request that hangs is no silence, so this sends another when in doubt. Call it twice a second. */
+    boolean isSilent() {
+        if (presence != null) {
+            return presence.isSilent();
+        }
+        if (silence.hasLasted(DOUBT) && !silence.hasLasted(LONG_SILENCE)) {
+            scheduler.fork(() -> stat(CLAIM));
+        }
+        return silence.hasLasted(SILENCE);
+    }
+
+    String whySilent() {
+        return silence.problem();
+    }
+
+    Optional<TidemarkException> longSilence() {
+        return (presence == null ? silence.hasLasted(LONG_SILENCE) : presence.isLongAway())
+                ? Optional.of(new StoreFault(
+                        StoreFault.Kind.AWAY, null, "The store " + uriOf("") + " is away. " + whySilent(), null))
+                : Optional.empty();
+    }
+
     public ObjectStore unwatched() {
         return inner;
     }
@@ -118,7 +146,7 @@ public final class WatchedStore extends ForwardingStore {
     @Override
     protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
         if (kind == RequestKind.LIST && presence == null) {
-            return notingOutcome(request);
+            return notingOutcome(checked(request));
         }
         // Listings and deletes take as long as they are large, which nobody knows beforehand.
         return kind == RequestKind.GET || kind == RequestKind.STAT
@@ -215,7 +243,7 @@ public final class WatchedStore extends ForwardingStore {
 
     private <T> Supplier<T> checked(Supplier<T> request) {
         Presence watching = presence;
-        return watching == null ? request : () -> watching.during(claimed(request));
+        return watching == null ? () -> silence.during(request) : () -> watching.during(claimed(request));
     }
 
     /** A store that has come up with the wrong disk lacks every object. It may get the right one between two requests. */

@@ -54,7 +54,7 @@ public final class DoubledStore extends RepeatingStore {
             return request.get();
         };
         try {
-            return firstOf(List.of(scheduler.fork(unlessAnswered), scheduler.fork(unlessAnswered)));
+            return firstOf(List.of(scheduler.fork(unlessAnswered), scheduler.fork(unlessAnswered)), copy -> {});
         } finally {
             answered.set(true);
         }

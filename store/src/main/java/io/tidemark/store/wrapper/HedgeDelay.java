@@ -14,11 +14,12 @@ final class HedgeDelay {
 
     private final long leastNanos;
     private final int mostCopies;
-    private final AtomicLong nanos = new AtomicLong(FIRST_NANOS);
+    private final AtomicLong nanos;
 
     HedgeDelay(Duration least, int mostCopies) {
         this.leastNanos = least.toNanos();
         this.mostCopies = mostCopies;
+        this.nanos = new AtomicLong(Math.max(FIRST_NANOS, leastNanos));
     }
 
     Duration get() {

@@ -3,7 +3,9 @@ package io.tidemark.store.wrapper;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Upload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,8 @@ import java.util.regex.Pattern;
 
 /**
  * Repeats a get, a stat or a small read that is slower than nine in ten, and takes the first answer. Each such call changes
- * threads, so this suits a remote store and not a local folder.
+ * threads, so this suits a remote store and not a local folder. The listings and puts that a takeover needs are repeated
+ * when they seem lost, and no small request outlasts its {@link Patience}.
  */
 public final class HedgedStore extends RepeatingStore {
     private static final Pattern LOG_SLOT = Pattern.compile("log/[^/]+/slots/.*");
@@ -28,7 +31,8 @@ public final class HedgedStore extends RepeatingStore {
 
     private static final int MOST_IN_FLIGHT_BESIDE_A_FOOTER = 16;
 
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+    private static final Pattern OF_THE_CLUSTER = Pattern.compile("log/|witness/|catalog/|nodes/");
+    private static final Duration SEEMS_LOST = Duration.ofMillis(400);
 
     private final AtomicInteger inFlight = new AtomicInteger();
     /** By bucket, or a store that is slower than the others would get every request twice. */
@@ -40,8 +44,101 @@ public final class HedgedStore extends RepeatingStore {
      */
     private final HedgeDelay forSlots = new HedgeDelay(Duration.ofNanos(1_500_000), 5);
 
+    private final HedgeDelay forListings = new HedgeDelay(SEEMS_LOST, 2);
+    private final HedgeDelay forPuts = new HedgeDelay(SEEMS_LOST, 2);
+    private final Patience patience;
+
     public HedgedStore(ObjectStore inner, Scheduler scheduler) {
         super(inner, scheduler);
+        this.patience = new Patience(inner, scheduler);
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return listing(folder, () -> inner.list(folder, limit));
+    }
+
+    @Override
+    public List<ObjectInfo> listAfter(String folder, String after, int limit) {
+        return listing(folder, () -> inner.listAfter(folder, after, limit));
+    }
+
+    private List<ObjectInfo> listing(String folder, Supplier<List<ObjectInfo>> request) {
+        return OF_THE_CLUSTER.matcher(folder).lookingAt()
+                ? hedge(folder, forListings, request)
+                : scheduler.blocking(request);
+    }
+
+    /** The sequencer repeats the puts of its log itself. */
+    @Override
+    public boolean putIfAbsent(String location, byte[] bytes) {
+        if (bytes.length > SMALL_READ_BYTES) {
+            patience.admit(location);
+            return super.putIfAbsent(location, bytes);
+        }
+        // The request may outlive this call.
+        byte[] own = bytes.clone();
+        Supplier<Boolean> request = () -> inner.putIfAbsent(location, own);
+        return location.startsWith("catalog/") ? hedge(location, forPuts, request) : once(location, request);
+    }
+
+    @Override
+    public void put(String location, byte[] bytes) {
+        if (bytes.length > SMALL_READ_BYTES) {
+            patience.admit(location);
+            super.put(location, bytes);
+            return;
+        }
+        byte[] own = bytes.clone();
+        once(location, () -> {
+            inner.put(location, own);
+            return true;
+        });
+    }
+
+    @Override
+    public Upload upload(String location) {
+        Upload upload = inner.upload(location);
+        return new Upload() {
+            private CompletableFuture<?> finishing = CompletableFuture.completedFuture(true);
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                send(bytes, offset, length);
+            }
+
+            @Override
+            public CompletableFuture<?> send(byte[] bytes, int offset, int length) {
+                return upload.send(bytes, offset, length);
+            }
+
+            @Override
+            public void finish() {
+                patience.admit(location);
+                finishing = scheduler.start(upload::finish);
+                outcomeOf(location, finishing);
+            }
+
+            /** A request that is still on its way needs its buffer. */
+            @Override
+            public void close() {
+                if (finishing.isDone()) {
+                    upload.close();
+                } else {
+                    finishing.whenComplete((done, failure) -> upload.close());
+                }
+            }
+        };
+    }
+
+    private <T> T once(String location, Supplier<T> request) {
+        patience.admit(location);
+        return outcomeOf(location, scheduler.fork(request));
+    }
+
+    private <T> T outcomeOf(String location, CompletableFuture<T> request) {
+        patience.awaitDone(location, request, () -> {});
+        return scheduler.await(request);
     }
 
     @Override
@@ -78,21 +175,19 @@ public final class HedgedStore extends RepeatingStore {
         });
     }
 
-    private <T> T hedge(String location, HedgeDelay patience, Supplier<T> request) {
-        if (inFlight.get() >= MOST_IN_FLIGHT) {
+    private <T> T hedge(String location, HedgeDelay delay, Supplier<T> request) {
+        patience.admit(location);
+        if (inFlight.get() >= MOST_IN_FLIGHT && health().longSilenceOf(location).isEmpty()) {
             return scheduler.blocking(request);
         }
         List<CompletableFuture<T>> copies = new ArrayList<>(List.of(send(request)));
-        patience.learn(scheduler.awaitDone(copies.get(0), patience.get()));
+        delay.learn(scheduler.awaitDone(copies.get(0), delay.get()));
         CompletableFuture<T> earliest = copies.get(0);
-        while (!earliest.isDone() && copies.size() < patience.mostCopies() && inFlight.get() < MOST_IN_FLIGHT) {
+        while (!earliest.isDone() && copies.size() < delay.mostCopies() && inFlight.get() < MOST_IN_FLIGHT) {
             copies.add(send(request));
             earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
-            scheduler.awaitDone(earliest, patience.get());
+            scheduler.awaitDone(earliest, delay.get());
         }
-        while (!earliest.isDone() && health().hasFurtherStores() && !scheduler.awaitDone(earliest, BETWEEN_LOOKS)) {
-            health().failIfAway(location);
-        }
-        return firstOf(copies);
+        return firstOf(copies, copy -> patience.awaitDone(location, copy, () -> health().failIfAway(location)));
     }
 }

@@ -11,6 +11,7 @@ import io.tidemark.store.Slice;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,21 +60,24 @@ public abstract class RepeatingStore extends ForwardingStore {
         return repeated(location, () -> inner.stat(location));
     }
 
-    /** A copy that gets no answer leaves it to another. */
-    final <T> T firstOf(List<CompletableFuture<T>> copies) {
+    /** A copy that gets no answer leaves it to another. {@code limit} may end each wait by throwing. */
+    final <T> T firstOf(List<CompletableFuture<T>> copies, Consumer<CompletableFuture<T>> limit) {
         CompletableFuture<T> earliest = copies.stream()
                 .reduce((one, other) -> one.applyToEither(other, answer -> answer))
                 .orElseThrow();
+        limit.accept(earliest);
         try {
             return scheduler.await(earliest);
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.UNAVAILABLE) {
                 throw e;
             }
-            return scheduler.await(copies.stream()
+            CompletableFuture<T> other = copies.stream()
                     .filter(copy -> !copy.isCompletedExceptionally())
                     .findFirst()
-                    .orElseThrow(() -> e));
+                    .orElseThrow(() -> e);
+            limit.accept(other);
+            return scheduler.await(other);
         }
     }
 }

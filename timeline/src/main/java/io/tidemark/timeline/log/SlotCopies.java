@@ -52,6 +52,22 @@ public final class SlotCopies {
                 || stored(slot).filter(bytes -> isClaim(bytes.length)).isPresent();
     }
 
+    /** The requests of {@link RightOfWay} are numbered within a term, and stay as claims do. */
+    void addRequestToPause(long epoch) {
+        int number = 1;
+        while (!store.putIfAbsent(requestToPause(epoch, number), CLAIM)) {
+            number++;
+        }
+    }
+
+    boolean hasRequestToPause(long epoch, int number) {
+        return store.stat(requestToPause(epoch, number)).isPresent();
+    }
+
+    private String requestToPause(long epoch, int number) {
+        return folder + "pause-" + number + "-" + TableLog.digits(epoch);
+    }
+
     Optional<byte[]> read(long slot) {
         return stored(slot).filter(bytes -> !isClaim(bytes.length));
     }

@@ -31,6 +31,7 @@ final class SlotWriter {
     private final Scheduler scheduler;
     private final CompletableFuture<?> ended;
     private final List<WitnessWriter> witnesses;
+    private final RightOfWay rightOfWay;
     private volatile OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile @Nullable Look look;
     private boolean witnessed;
@@ -41,6 +42,7 @@ final class SlotWriter {
         this.scheduler = scheduler;
         this.ended = ended;
         this.log = timeline.log();
+        this.rightOfWay = new RightOfWay(log, scheduler);
         this.witnesses = log.witnesses().stream()
                 .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
                 .toList();
@@ -67,6 +69,9 @@ final class SlotWriter {
     /** Returns false if another server has written to the log, or may have. */
     boolean write(Head before, Head next, byte[] bytes) {
         long slot = next.slot();
+        if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastPutNanos)) && losesInAPause(slot)) {
+            return false;
+        }
         OptionalLong sureNanos = isGapSince(lastPutNanos) ? lookedAhead(slot) : lastPutNanos;
         long putNanos = scheduler.nanoTime();
         // In a gap another server may have taken over, and the store may have lost its fence. The put would hide that.
@@ -110,6 +115,17 @@ final class SlotWriter {
         }
         lastPutNanos = OptionalLong.of(putNanos);
         return true;
+    }
+
+    private boolean losesInAPause(long slot) {
+        long startNanos = scheduler.nanoTime();
+        while (scheduler.since(startNanos).compareTo(RightOfWay.PAUSE) < 0) {
+            if (!isFirstAt(slot)) {
+                return true;
+            }
+            scheduler.sleep(RETRY_PAUSE);
+        }
+        return false;
     }
 
     private boolean haveWitness(Head stored) {

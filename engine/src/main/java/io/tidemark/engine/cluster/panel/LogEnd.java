@@ -95,9 +95,11 @@ public final class LogEnd {
         if (word == Word.LATEST) {
             return known;
         }
+        // A sequencer that waits for the store vouches for nothing in its pings, but answers the roll.
+        boolean unasked = word == Word.NONE && !service.storeIsNear && sequencerIsSilent.getAsBoolean();
         if (instant > known.state().instant()
                 || known.state().header().level() < TableCreated.SUCCESSION_LEVEL
-                || (word == Word.NONE && !isAlone(known))) {
+                || (word == Word.NONE && !unasked && !isAlone(known))) {
             return inStore(timeline::fresh);
         }
         boolean justMissed =
@@ -110,7 +112,7 @@ public final class LogEnd {
             return scheduler.await(reading);
         }
         // A panel that has just thawed has seen the store by now, unless that is really away.
-        if (!justMissed && word != Word.NONE && ask() == Word.NONE) {
+        if ((unasked || (!justMissed && word != Word.NONE)) && joinRollCall() == Word.NONE) {
             return scheduler.await(reading);
         }
         missedStore = !reading.isDone() || reading.isCompletedExceptionally() ? Moment.now(scheduler) : null;

@@ -98,8 +98,8 @@ final class StepDownPolicy {
     }
 
     /**
-     * A store that answers another server twice, and this one not at all meanwhile, needs no longer watch. The log is within
-     * reach then, so the tables are handed over, and nobody waits for this server's silence.
+     * A store that answers another server twice, and this one not at all meanwhile, needs no longer watch. The tables are
+     * handed over in the log if that is within reach, and offered besides, so nobody waits for this server's silence.
      */
     private boolean handOverIfAloneInSilence() {
         List<StoreTrouble> silences = health.silences();
@@ -108,7 +108,7 @@ final class StepDownPolicy {
             fitter = silences.isEmpty() ? Optional.empty() : findFitter(silences);
             if (fitter.isEmpty()
                     || !host.lifetime().pause(TIME_FOR_A_REPLY)
-                    || !health.silences().containsAll(silences)) {
+                    || !storesOf(health.silences()).containsAll(storesOf(silences))) {
                 return false;
             }
         }
@@ -153,11 +153,18 @@ final class StepDownPolicy {
                 && scheduler.since(last).compareTo(time) < 0;
     }
 
+    private static List<Integer> storesOf(List<StoreTrouble> troubles) {
+        return troubles.stream().map(StoreTrouble::store).toList();
+    }
+
     private Optional<String> findFitter(List<StoreTrouble> troubles) {
-        Message question =
-                new Message.TryStores(troubles.stream().map(StoreTrouble::store).toList());
-        List<String> others = new ServerDirectory(host.node().store())
-                .urls().stream().filter(url -> !url.equals(host.url())).toList();
+        Message question = new Message.TryStores(storesOf(troubles));
+        // The directory may be in the very store that fails.
+        List<String> live = host.placement().membership().liveServers();
+        List<String> others = (live.size() > 1
+                        ? live
+                        : new ServerDirectory(host.node().store()).urls())
+                .stream().filter(url -> !url.equals(host.url())).toList();
         return scheduler.map(others, others.size(), url -> Optional.of(url).filter(_ -> agrees(url, question))).stream()
                 .flatMap(Optional::stream)
                 .findFirst();

@@ -141,7 +141,7 @@ final class TableWatch {
         if (!known.leader().asleep() || now - confirmedNanos < Pings.INTERVAL.toNanos()) {
             return known;
         }
-        TableState fresh = end.latest().state();
+        TableState fresh = end.including(known.instant()).state();
         confirmedNanos = now;
         return fresh;
     }
@@ -165,6 +165,9 @@ final class TableWatch {
         if (state.leader().asleep()) {
             wakeIfCalled(state);
         } else {
+            if (wakeRequest.ownTurn()) {
+                takeovers.noteOffer(state.leader());
+            }
             wakeRequest.answered();
             takeovers.watch();
             takeovers.leadership().ifPresent(this::lead);

@@ -12,6 +12,7 @@ import io.tidemark.engine.lookup.TableReader;
 import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.log.Head;
+import io.tidemark.timeline.log.RightOfWay;
 import io.tidemark.timeline.log.Sequencer;
 import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.Leader;
@@ -39,9 +40,9 @@ final class TakeoverPolicy {
     private static final Duration SILENCE = Duration.ofMillis(1250);
     /**
      * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
-     * silence is borne for longer, which leaves time for a last ping and the fence within the promised 8 s.
+     * silence is borne for longer, which leaves time to ask it to pause and for the fence within the promised 8 s.
      */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(6500);
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(6100);
 
     /** A log that has not grown for this long has stopped. */
     private static final Duration STILL_LOG = Duration.ofMillis(800);
@@ -78,6 +79,7 @@ final class TakeoverPolicy {
     private volatile @Nullable Long vouchedNanos;
     private volatile @Nullable Unanswered unanswered;
     private int misses;
+    private @Nullable Long offeredNanos;
     private volatile long slotLastSeen;
     private long grewNanos;
     // Two servers that cannot reach each other would take turns, so each turn waits twice as long.
@@ -177,6 +179,13 @@ final class TakeoverPolicy {
         }
     }
 
+    /** A sequencer that stands down asks another server to wake its tables. Missed pings then show that it meant that. */
+    synchronized void noteOffer(Leader leader) {
+        if (watches(leader) && ledElsewhere()) {
+            offeredNanos = host.node().scheduler().nanoTime();
+        }
+    }
+
     /** However late. */
     void noteReply() {
         repliedNanos = host.node().scheduler().nanoTime();
@@ -212,9 +221,17 @@ final class TakeoverPolicy {
 
     /** For one thread at a time. */
     void watch() {
+        boolean again = true;
+        while (again) {
+            again = look() && host.lifetime().alive();
+        }
+    }
+
+    /** Returns true if only the log's growth has put off a takeover. */
+    private boolean look() {
         Leader leader = timeline.known().state().leader();
         if (leadsAs(leader)) {
-            return;
+            return false;
         }
         resign();
         boolean vacant = isVacant(leader);
@@ -223,20 +240,17 @@ final class TakeoverPolicy {
             logEnd.reach(vouched);
         }
         if (!vacant && !hasMissed(leader)) {
-            return;
+            return false;
         }
         Scheduler scheduler = host.node().scheduler();
-        Duration untilStill = STILL_LOG.minus(scheduler.since(grewNanos));
-        if (!vacant && untilStill.isPositive() && isOutOfPatience(Duration.ZERO) && mayBeBusy()) {
-            scheduler.sleep(untilStill);
-        }
+        boolean asked = !vacant && isOutOfPatience(Duration.ZERO) && letTheLogStop(leader);
         Head end = timeline.freshAndWhole();
-        boolean busy = end.slot() > slotLastSeen && mayBeBusy();
+        boolean busy = end.slot() > slotLastSeen;
         if (busy) {
             grewNanos = scheduler.nanoTime();
         }
         slotLastSeen = end.slot();
-        boolean silent = isOutOfPatience(Duration.ZERO) && !busy;
+        boolean silent = asked || (isOutOfPatience(Duration.ZERO) && !busy);
         boolean handedOver =
                 end.state().leader().url().isEmpty() && !end.state().leader().resting();
         boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
@@ -245,7 +259,29 @@ final class TakeoverPolicy {
             synchronized (this) {
                 unansweredTakeovers += vacant || handedOver ? 0 : 1;
             }
+            return false;
         }
+        return busy
+                && !vacant
+                && isOutOfPatience(Duration.ZERO)
+                && host.candidacy().stands();
+    }
+
+    /** Waits for as long as shows that a log has stopped. Once its sequencer's time is up, asks that to pause, and returns true. */
+    private boolean letTheLogStop(Leader leader) {
+        Scheduler scheduler = host.node().scheduler();
+        boolean growing = scheduler.since(grewNanos).compareTo(LONGEST_SUCCESSION) < 0;
+        Duration wait = Collections.min(List.of(
+                STILL_LOG.minus(scheduler.since(grewNanos)),
+                SILENCE_WHILE_WRITING.minus(scheduler.since(repliedNanos))));
+        if (wait.isPositive()) {
+            scheduler.sleep(wait);
+        }
+        boolean asks = growing && !mayBeBusy() && host.candidacy().stands();
+        if (asks) {
+            RightOfWay.ask(timeline.log(), scheduler, leader.epoch());
+        }
+        return asks;
     }
 
     private boolean mayBeBusy() {
@@ -268,6 +304,7 @@ final class TakeoverPolicy {
             watchedEpoch = leader.epoch();
             heardNanos = host.node().scheduler().nanoTime();
             repliedNanos = heardNanos;
+            offeredNanos = null;
             misses = 0;
         }
         return leader.epoch() == watchedEpoch;
@@ -278,8 +315,13 @@ final class TakeoverPolicy {
     }
 
     private synchronized boolean isOutOfPatience(Duration delay) {
-        Duration patience = Collections.min(List.of(
-                SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)), SILENCE_WHILE_WRITING));
+        boolean offered = offeredNanos instanceof Long nanos
+                && host.node().scheduler().since(nanos).compareTo(SILENCE_WHILE_WRITING) < 0;
+        Duration patience = offered
+                ? Duration.ZERO
+                : Collections.min(List.of(
+                        SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)),
+                        SILENCE_WHILE_WRITING));
         return misses >= MISSES && host.node().scheduler().since(heardNanos).compareTo(patience.plus(delay)) >= 0;
     }
 

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.Test;
 class StepDownPolicyTest {
     private final class Link extends ForwardingStore {
         private volatile boolean cut;
+        private volatile boolean silent;
         private volatile boolean full;
         private volatile Duration logPutTime = Duration.ZERO;
         private final AtomicInteger refused = new AtomicInteger();
@@ -61,6 +63,14 @@ class StepDownPolicyTest {
                 throw ErrorCode.UNAVAILABLE.error("503");
             }
             return inner;
+        }
+
+        @Override
+        protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
+            while (silent) {
+                scheduler.sleep(Duration.ofMillis(50));
+            }
+            return request.get();
         }
 
         @Override
@@ -108,6 +118,20 @@ class StepDownPolicyTest {
 
         assertThat(sequencer()).isNotEqualTo(first);
         assertThat(servers.get(first).unfitness()).get().asString().contains("503", "It works for " + sequencer());
+    }
+
+    @Test
+    void aSequencerWhoseMainStoreAloneFallsSilentGivesUpTheTable() {
+        String other = first.equals("a") ? "b" : "a";
+        commit(other);
+        links.get(first).silent = true;
+
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> servers.get(first).unfitness().isPresent());
+
+        commit(other);
+        assertThat(servers.get(other).table("t").leader().url()).isEqualTo(other);
+        links.get(first).silent = false;
     }
 
     @Test
@@ -190,7 +214,12 @@ class StepDownPolicyTest {
                 (to, message, _) -> servers.get(to).handle(message),
                 new SimpleMeterRegistry(),
                 Settings.DEFAULT);
-        servers.put(url, new Server(node, url, new ImportPolicy(List.of(), List.of())));
+        servers.put(url, new Server(node, url, new ImportPolicy(List.of(), List.of()), new Membership() {
+            @Override
+            public List<String> liveServers() {
+                return List.of("a", "b");
+            }
+        }));
         servers.get(url).start();
     }
 

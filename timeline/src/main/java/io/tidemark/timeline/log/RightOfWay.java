@@ -1,0 +1,54 @@
+package io.tidemark.timeline.log;
+
+import io.tidemark.core.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A sequencer that never rests wins every race for the next slot. So a successor that cannot reach it asks it through the
+ * store to pause. That only affects speed: the fence still decides.
+ */
+public final class RightOfWay {
+    /** Enough for a fence on a slow store. A successor that has died costs no more. */
+    static final Duration PAUSE = Duration.ofSeconds(2);
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
+
+    private final TableLog log;
+    private final Scheduler scheduler;
+    private final AtomicInteger asked = new AtomicInteger();
+    private int granted;
+    private long lookedNanos;
+
+    RightOfWay(TableLog log, Scheduler scheduler) {
+        this.log = log;
+        this.scheduler = scheduler;
+        this.lookedNanos = scheduler.nanoTime();
+    }
+
+    /** Returns when the sequencer of that term has had time to notice. */
+    public static void ask(TableLog log, Scheduler scheduler, long epoch) {
+        scheduler.start(() -> log.copies().addRequestToPause(epoch));
+        scheduler.sleep(BETWEEN_LOOKS.plusMillis(100));
+    }
+
+    /** For the sequencer, before a slot. True once for each request. Never waits. */
+    boolean isAsked(long epoch, boolean busy) {
+        if (asked.get() > granted) {
+            granted++;
+            return true;
+        }
+        if (!busy) {
+            lookedNanos = scheduler.nanoTime();
+        } else if (scheduler.since(lookedNanos).compareTo(BETWEEN_LOOKS) >= 0) {
+            lookedNanos = scheduler.nanoTime();
+            int next = granted + 1;
+            scheduler.start(() -> {
+                if (log.copies().hasRequestToPause(epoch, next)) {
+                    asked.accumulateAndGet(next, Math::max);
+                }
+            });
+        }
+        return false;
+    }
+}
