@@ -1,5 +1,9 @@
 package io.tidemark.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -184,15 +188,19 @@ class ImportedValuesTest {
         shell.ok("scan tabbed -o tabbed.tsv --format csv");
     }
 
-    @Test
-    void anImportedKeyThatIsTooLongToWriteCanBeDeleted() throws IOException {
-        String row = "{\"id\":\"" + "k".repeat(70_000) + "\"}";
-        save("lengthy/a", "id:string", row + "{\"id\":\"a\"}");
-        shell.ok("import lengthy lake/lengthy --key id");
-        shell.ok("delete lengthy - --format jsonl", row);
-        assertThat(shell.rows("scan lengthy")).containsExactly("a");
-        shell.ok("compact lengthy --purge");
-        assertThat(shell.rows("scan lengthy")).containsExactly("a");
+    @ParameterizedTest
+    @ValueSource(ints = {70_000, 17 << 20})
+    void anImportedKeyThatIsTooLongToWriteCanBeDeleted(int length) throws IOException {
+        String row = "{\"id\":\"" + "k".repeat(length) + "\"}";
+        String table = "lengthy" + length;
+        String others = IntStream.range(0, 300).mapToObj(id -> "{\"id\":\"b" + id + "\"}\n").collect(Collectors.joining());
+        String doomed = others + row + "\n{\"id\":\"c\"}\n";
+        save(table + "/a", "id:string", doomed + "{\"id\":\"a\"}");
+        shell.ok("import " + table + " lake/" + table + " --key id");
+        shell.ok("delete " + table + " - --format jsonl", doomed);
+        assertThat(shell.rows("scan " + table)).containsExactly("a");
+        shell.ok("compact " + table + " --purge");
+        assertThat(shell.rows("scan " + table)).containsExactly("a");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.engine.job.Effort;
@@ -89,10 +90,12 @@ record HeldKeys(Term term) {
                 term.scheduler(), memory, "the keys in " + keys.slice().location(), () -> {
                     boolean digesting = mayDigest(job.snapshot());
                     KeySetBuilder builder = new KeySetBuilder(digesting);
-                    Readers.of(term.node())
-                            .keySets()
-                            .forEachKey(
-                                    keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
+                    KeySetReader reader = Readers.of(term.node()).keySets();
+                    if (digesting) {
+                        reader.forEachDigest(keys, 0, keys.count(), (_, hash, digest) -> builder.addDigest(hash, digest));
+                    } else {
+                        reader.forEachKey(keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
+                    }
                     byte[] bytes = builder.finish();
                     String location = job.output().names(term.node(), "keys").get();
                     Twins.put(term.node().store(), location, bytes);

@@ -1,5 +1,7 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.format.part.Part;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
@@ -106,6 +108,13 @@ final class CommitLoader {
         return new Ledger.Claim(commit.requestId(), uploads, files);
     }
 
+    private void requireLevelFor(Part part) {
+        if (part.keys() instanceof KeysRef keys && keys.digested() && leader.term().state().header().level() < KeysRef.LEVEL_OF_DIGESTED_UPLOADS) {
+            throw ErrorCode.TOO_LARGE.error("Cannot delete neighbouring keys that have over 16 MiB together below feature level "
+                    + KeysRef.LEVEL_OF_DIGESTED_UPLOADS + ". Delete fewer at a time, or finish the upgrade.");
+        }
+    }
+
     Loaded load() {
         // Fails early what the lock would refuse, before any file is read.
         leader.term().state().ledger().judge(claim());
@@ -130,6 +139,7 @@ final class CommitLoader {
             return loader.loadOffer(table, token);
         }));
         parts.removeIf(offer -> offer.part().data() == null && offer.part().keys() == null);
+        parts.forEach(offer -> requireLevelFor(offer.part()));
         FileParts fileParts = new FileParts(leader, store, table, upload);
         List<ParquetSource> sources = catalog == null ? fileParts.inspect(files) : catalog.sources();
         if (imports) {

@@ -293,7 +293,13 @@ final class OpenFields {
                 visitor.visit(position, hash, KeyDigest.of(bytes, start, end));
             }
         };
-        if (part.keys() instanceof KeysRef keys && keys.count() > 0 && part.data() == null) {
+        if (part.keys() instanceof KeysRef digests && digests.digested()) {
+            new KeySetReader(node.store(), node.cache()).forEachDigest(digests, 0, digests.count(), (position, hash, digest) -> {
+                if (wanted.test(hash)) {
+                    visitor.visit(position, hash, digest);
+                }
+            });
+        } else if (part.keys() instanceof KeysRef keys && keys.count() > 0 && part.data() == null) {
             new KeySetReader(node.store(), node.cache()).forEachKey(keys, 0, keys.count(), digesting);
         } else if (part.data() instanceof ParquetSource file) {
             node.parquet().open(file).readKeys(table.schema().keyColumns(), batch -> {

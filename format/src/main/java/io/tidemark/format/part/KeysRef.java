@@ -14,6 +14,9 @@ public record KeysRef(
         @Since(KeysRef.LEVEL_OF_DIGESTS) boolean digested) {
     public static final int LEVEL_OF_DIGESTS = 4;
 
+    /** An earlier release's cleanup takes the keys of every upload for plain ones. */
+    public static final int LEVEL_OF_DIGESTED_UPLOADS = 5;
+
     public KeysRef(Slice slice, int count) {
         this(slice, count, false);
     }

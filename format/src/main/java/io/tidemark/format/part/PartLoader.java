@@ -87,7 +87,7 @@ public final class PartLoader {
             Part part = describe(table, indexesAsMeant(table, token, sidecar), token.sidecarLocation(), sidecar, data);
             if (part.keys() != null) {
                 keySets.accept(
-                        part.keys(), Objects.requireNonNull(sidecar.sections().get(Sidecar.KEYS)));
+                        part.keys(), Objects.requireNonNull(sidecar.sections().get(sidecar.keysId())));
             }
             table.indexes().forEach(index -> {
                 List<Shard> shards = part.entries().get(index.id());
@@ -141,7 +141,7 @@ public final class PartLoader {
     private static Part describe(
             TableSpec table, List<IndexSpec> indexes, String location, Sidecar sidecar, @Nullable ParquetSource data) {
         Map<Long, Slice> slices = sidecar.slices(location);
-        Slice keys = slices.get(Sidecar.KEYS);
+        Slice keys = slices.get(sidecar.keysId());
         if ((keys != null) != (table.schema().keyed() && sidecar.rows() > 0)) {
             throw new DamagedObjectException(location, "its record keys do not fit the table");
         }
@@ -167,6 +167,6 @@ public final class PartLoader {
                 entries.put(index.id(), List.of(UnsortedShard.ofKeySet(keySet, keys, data.rows())));
             }
         }
-        return new Part(data, keys == null ? null : new KeysRef(keys, sidecar.rows()), entries);
+        return new Part(data, keys == null ? null : new KeysRef(keys, sidecar.rows(), sidecar.keysId() == Sidecar.DIGESTED_KEYS), entries);
     }
 }

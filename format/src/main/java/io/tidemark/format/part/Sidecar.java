@@ -30,6 +30,10 @@ import java.util.TreeSet;
 record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> sections, Set<Long> unsorted) {
     static final long KEYS = -1;
 
+    /** In place of {@link #KEYS}, so that a server which does not know it refuses the part. */
+    static final long DIGESTED_KEYS = Long.MAX_VALUE - 1;
+
+
     private static final Envelope VERSION_1 = new Envelope("TMPT", 1);
     private static final Envelope VERSION_2 = new Envelope("TMPT", 2);
     private static final int HEADER_BYTES = 20;
@@ -41,6 +45,10 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
             return Long.MIN_VALUE + index.id();
         }
         return index.covering() ? KEYS - index.id() : index.id();
+    }
+
+    long keysId() {
+        return sections.containsKey(DIGESTED_KEYS) ? DIGESTED_KEYS : KEYS;
     }
 
     Sidecar beside(ParquetSource data) {

@@ -100,7 +100,8 @@ final class SidecarBuilder {
                 all, 1 + rows / ROWS_WORTH_A_THREAD, section -> section.finish().get());
         Map<Long, byte[]> byId = new LinkedHashMap<>();
         for (int i = 0; i < all.size(); i++) {
-            byId.put(all.get(i).id(), encoded.get(i));
+            long id = all.get(i).id();
+            byId.put(id == Sidecar.KEYS && keySet.digested() ? Sidecar.DIGESTED_KEYS : id, encoded.get(i));
         }
         return new Sidecar(rows, 0, 0, byId, rows == 0 ? Set.of() : unsorted);
     }

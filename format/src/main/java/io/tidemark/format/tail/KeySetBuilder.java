@@ -22,7 +22,7 @@ public final class KeySetBuilder {
     /** A reader holds a whole block, and written keys can fill this much. */
     private static final int MAX_BLOCK_BYTES = KeySetFormat.KEYS_PER_BLOCK * KeyLimit.MAX_BYTES;
 
-    private final boolean digesting;
+    private boolean digesting;
     private final List<byte[]> blocks = new ArrayList<>();
     private final int[] openOffsets = new int[KeySetFormat.KEYS_PER_BLOCK + 1];
     private byte[] openBytes = new byte[64];
@@ -41,13 +41,33 @@ public final class KeySetBuilder {
     }
 
     public void add(KeyBatch keys) {
-        addDeleted(KeyLimit.check(keys));
+        KeyLimit.check(keys).forEach(0, (position, bytes, start, end) -> add(bytes, start, end));
     }
 
-    /** An import can bring longer keys than a write can, and their rows must be deletable. */
+    /** An import can bring longer keys than a write can. If they overfill a block, the set becomes {@link #digested}. */
     public void addDeleted(KeyBatch keys) {
-        for (int i = 0; i < keys.count(); i++) {
-            add(keys.bytes(), keys.offsets()[i], keys.offsets()[i + 1]);
+        keys.forEach(0, (position, bytes, start, end) -> {
+            if (!digesting && end - start > MAX_BLOCK_BYTES - openOffsets[openCount]) {
+                digestAll();
+            }
+            add(bytes, start, end);
+        });
+    }
+
+    public boolean digested() {
+        return digesting;
+    }
+
+    private void digestAll() {
+        closeBlock();
+        List<byte[]> plain = List.copyOf(blocks);
+        int all = count;
+        blocks.clear();
+        blockBytes = 0;
+        count = 0;
+        digesting = true;
+        for (byte[] block : plain) {
+            addDeleted(KeySetFormat.openBlock(block, Math.min(KeySetFormat.KEYS_PER_BLOCK, all - count), "new keys"));
         }
     }
 
@@ -77,10 +97,15 @@ public final class KeySetBuilder {
     public void add(byte[] bytes, int start, int end) {
         long hash = KeyHash.of(bytes, start, end);
         if (digesting) {
-            add(hash, KeySetFormat.digestOf(bytes, start, end), 0, KeyDigest.BYTES);
+            addDigest(hash, KeyDigest.of(bytes, start, end));
         } else {
             add(hash, bytes, start, end);
         }
+    }
+
+    /** Only for a digested set. */
+    public void addDigest(long hash, KeyDigest digest) {
+        add(hash, KeySetFormat.bytesOf(digest), 0, KeyDigest.BYTES);
     }
 
     private void add(long hash, byte[] bytes, int start, int end) {
@@ -89,10 +114,6 @@ public final class KeySetBuilder {
         if (count == MAX_KEYS || blockBytes + needed > MAX_BYTES) {
             throw ErrorCode.TOO_LARGE.error("Cannot put more than " + MAX_KEYS
                     + " record keys, or 1 GiB of them, in one part. Split the rows into several parts.");
-        }
-        if (needed > MAX_BLOCK_BYTES) {
-            throw ErrorCode.TOO_LARGE.error("Cannot delete neighbouring keys that have over " + (MAX_BLOCK_BYTES >> 20)
-                    + " MiB together. Delete fewer at a time.");
         }
         if (count == hashes.length) {
             hashes = Arrays.copyOf(hashes, count * 2);

@@ -108,7 +108,10 @@ final class KeySetFormat {
 
     /** What a digested key set holds in place of a key. */
     static byte[] digestOf(byte[] bytes, int start, int end) {
-        KeyDigest digest = KeyDigest.of(bytes, start, end);
+        return bytesOf(KeyDigest.of(bytes, start, end));
+    }
+
+    static byte[] bytesOf(KeyDigest digest) {
         return ByteBuffer.allocate(KeyDigest.BYTES)
                 .putLong(digest.high())
                 .putLong(digest.low())
