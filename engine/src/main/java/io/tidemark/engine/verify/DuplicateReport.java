@@ -1,5 +1,8 @@
 package io.tidemark.engine.verify;
 
+import java.util.stream.Gatherers;
+import java.util.Set;
+import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -53,9 +56,7 @@ public final class DuplicateReport {
                 && index.duplicateKeys() == null
                 && index.spec().terms().identifyRowsOf(state.schema())
                 // The first import may be yet to come.
-                && !Committed.neverWritten(state)
-                && (state.canList(state.files().live().files())
-                        || state.files().with(FileTrait.NOT_UPSERTED).findAny().isEmpty());
+                && !Committed.neverWritten(state);
     }
 
     /** Whether some count waits for a round of settling, however few its keys. */
@@ -75,16 +76,11 @@ public final class DuplicateReport {
     /** Does nothing while the count has to wait for entries, for settling or for workers. */
     public void attempt() {
         TableState state = term.state();
-        List<DataFile> files = searched(state);
         // The count of a dropped index would hold up its cleanup.
         try (var _ = term.scheduler().bound(this::wanted)) {
-            if (!countable(state, files)) {
-                return;
-            }
-            if (files.stream().mapToLong(DataFile::rows).sum()
-                    <= term.settings().taskRows()) {
+            if (fitsOneTask(state)) {
                 countIn(state, null);
-            } else if (term.board().slots() > 0) {
+            } else if (term.board().slots() > 0 && countable(state)) {
                 try (Job job = Job.pinned(term, Pin.Kind.READ, Term.PATIENCE)) {
                     countIn(job.snapshot(), BoardSurveyors.unasked(term, job.snapshot(), this::wanted));
                 }
@@ -116,19 +112,32 @@ public final class DuplicateReport {
         return term.lifetime().alive() && due();
     }
 
-    private static List<DataFile> searched(TableState state) {
+    /** The table may have too many to list. */
+    private static Stream<DataFile> searched(TableState state) {
         return state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
-                .filter(state.tail()::isPastOwnCommit)
-                .toList();
+                .filter(state.tail()::isPastOwnCommit);
     }
 
-    private boolean countable(TableState state, List<DataFile> files) {
+    private boolean fitsOneTask(TableState state) {
+        return searched(state)
+                .gather(Gatherers.scan(() -> 0L, (rows, file) -> rows + file.rows()))
+                .allMatch(rows -> rows <= term.settings().taskRows());
+    }
+
+    private static Stream<DataFile> searchedAmong(Set<Long> ids, TableState state) {
+        return ids.stream()
+                .flatMap(id -> Stream.ofNullable(state.file(id)))
+                .filter(file -> file.visibleAt(state.instant()) && !file.upserted() && state.tail().isPastOwnCommit(file));
+    }
+
+    /** It is asked twice a second while the count waits, so the pass over all files comes last. */
+    private boolean countable(TableState state) {
         Index index = state.index(indexId);
         return index.coverage().runs().values().stream()
                         .allMatch(stored -> stored.damaged().isEmpty())
                 && !missesWrites(state, index)
-                && DuplicateKeys.haveEntries(files.stream(), index)
-                && files.stream().noneMatch(file -> lags(state.tail(), file));
+                && DuplicateKeys.haveEntries(searchedAmong(index.coverage().debt(), state), index)
+                && Stream.concat(searchedAmong(state.tail().log().behind().keySet(), state), searched(state)).noneMatch(file -> lags(state.tail(), file));
     }
 
     /** Whether the log may lack rows of it that the settled commits have superseded. */
@@ -138,13 +147,13 @@ public final class DuplicateReport {
     }
 
     private void countIn(TableState state, @Nullable Surveyors workers) {
-        List<DataFile> files = searched(state);
-        if (!countable(state, files)) {
+        if (!countable(state)) {
             return;
         }
         Readers readers = Readers.of(term.node());
         LoggedDeletes log =
                 new LoggedDeletes(List.copyOf(state.tail().log().runs().values()), state.instant());
+        long[] ids = searched(state).mapToLong(DataFile::id).toArray();
         long count = new DuplicateKeys(
                         readers,
                         new Surveys(term.scheduler(), workers),
@@ -152,9 +161,9 @@ public final class DuplicateReport {
                         state.instant(),
                         new Liveness(readers, state.schema().keyColumns(), log),
                         state.index(indexId))
-                .countAmong(files.stream().mapToLong(DataFile::id).toArray());
+                .countAmong(ids);
         term.record(new DuplicatesCounted(indexId, count));
-        if (count == 0 && !files.isEmpty() && !DistinctKeys.areNoted(state)) {
+        if (count == 0 && ids.length > 0 && !DistinctKeys.areNoted(state)) {
             // The count goes with its index.
             term.record(TableAltered.notingDistinctKeys(state.instant(), state));
         }
