@@ -6,7 +6,7 @@
 
 **Fix.** The store reports throttling and a busy KMS as `ThrottledException`, which ends an inquiry with no verdict. A failed HEAD has no error code, so one byte is read to get it.
 
-**Cost.** One more small read every two seconds while an object is looked into. An object for which a store says `SlowDown` for ever is waited for until it is restored or deleted.
+**Cost.** One more small read every two seconds while an object is looked into. An object for which a store says `SlowDown` for ever was waited for [without end](endless-throttling-was-waited-for.md).
 
 **Test.** `UnreadableObjectTest.aBuildOutlastsTheThrottlingOfOneFile` and `S3BadRepliesTest.throttlingIsToldApartFromAFailure`.
 

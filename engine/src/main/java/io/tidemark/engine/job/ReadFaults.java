@@ -31,16 +31,18 @@ public final class ReadFaults {
     /** How long an object must keep failing. */
     public enum Patience {
         /** For passing over a file, or for making derived data again. A mistake costs only time. */
-        OF_UPKEEP(Duration.ofSeconds(10), Duration.ofSeconds(10)),
+        OF_UPKEEP(Duration.ofSeconds(10), Duration.ofSeconds(10), Duration.ofMinutes(10)),
         /** For what cannot be undone. */
-        OF_A_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1)),
+        OF_A_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1), Duration.ofHours(1)),
         /** The same, where the owner says that access to the whole store is gone for good. */
-        OF_A_VOUCHED_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1));
+        OF_A_VOUCHED_LOSS(Duration.ofSeconds(30), Duration.ofMinutes(1), Duration.ofHours(1));
 
         private final Duration withAnError;
         private final Duration withADenial;
+        private final Duration withThrottling;
 
-        Patience(Duration withAnError, Duration withADenial) {
+        Patience(Duration withAnError, Duration withADenial, Duration withThrottling) {
+            this.withThrottling = withThrottling;
             this.withAnError = withAnError;
             this.withADenial = withADenial;
         }
@@ -48,6 +50,7 @@ public final class ReadFaults {
 
     private static final Duration PAUSE = Duration.ofSeconds(2);
     private static final Duration REMEMBERED_FOR = Duration.ofMinutes(2);
+    private static final Duration LONGEST_GAP_IN_THROTTLING = Duration.ofMinutes(5);
     private static final int LEAST_LOOKS = 3;
     private static final int WITNESSES = 4;
 
@@ -55,6 +58,9 @@ public final class ReadFaults {
     private static final int READ_BYTES = 4 << 20;
 
     private record Fault(long offset, TidemarkException error, long seenNanos) {}
+
+    /** A time in which no look has got a byte of an object. */
+    private record Throttling(long firstNanos, long lastNanos) {}
 
     private record Inquiry(String location, CompletableFuture<Optional<DamagedObjectException>> verdict) {}
 
@@ -66,6 +72,7 @@ public final class ReadFaults {
 
     private final Storage node;
     private final Map<String, Fault> proven = new ConcurrentHashMap<>();
+    private final Map<String, Throttling> throttled = new ConcurrentHashMap<>();
     private final Map<String, Long> clearedAtNanos = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Inquiry> inquiry = new AtomicReference<>();
 
@@ -167,7 +174,7 @@ public final class ReadFaults {
         long startNanos = node.scheduler().nanoTime();
         Fault fault = look(location, offsetOfFault(location));
         for (int looks = 1; fault != null; looks++) {
-            requireUnthrottled(fault, location);
+            requireUnthrottled(fault, location, patience);
             Duration needed = timeToProve(fault, location, witnesses(state, location, suspects), patience);
             if (known
                     || (looks >= LEAST_LOOKS
@@ -182,19 +189,36 @@ public final class ReadFaults {
         return Optional.empty();
     }
 
-    /** A store throttles by prefix, so that it serves other objects proves nothing then. */
-    private void requireUnthrottled(Fault fault, String location) {
-        if (StoreFault.is(StoreFault.Kind.THROTTLED, fault.error())
-                || StoreFault.is(StoreFault.Kind.AWAY, fault.error())) {
+    /** A store throttles by prefix, so that it serves other objects proves nothing for a long time. */
+    private void requireUnthrottled(Fault fault, String location, Patience patience) {
+        if (StoreFault.is(StoreFault.Kind.AWAY, fault.error())) {
             throw fault.error();
         }
+        TidemarkException refusal = fault.error();
         try {
             // The reply to a HEAD has no body that could say why it failed.
-            node.store().read(new Slice(location, fault.offset(), 1));
+            read(new Slice(location, fault.offset(), 1));
+        } catch (TidemarkException e) {
+            refusal = StoreFault.is(StoreFault.Kind.THROTTLED, e) ? e : refusal;
+        }
+        if (StoreFault.is(StoreFault.Kind.THROTTLED, refusal)
+                && !(throttled.get(location) instanceof Throttling time
+                        && node.scheduler().since(time.firstNanos()).compareTo(patience.withThrottling) >= 0)) {
+            throw refusal;
+        }
+    }
+
+    private void read(Slice slice) {
+        try {
+            node.store().read(slice);
+            throttled.remove(slice.location());
         } catch (TidemarkException e) {
             if (StoreFault.is(StoreFault.Kind.THROTTLED, e)) {
-                throw e;
+                long now = node.scheduler().nanoTime();
+                throttled.values().removeIf(time -> now - time.lastNanos() > LONGEST_GAP_IN_THROTTLING.toNanos());
+                throttled.merge(slice.location(), new Throttling(now, now), (time, _) -> new Throttling(time.firstNanos(), now));
             }
+            throw e;
         }
     }
 
@@ -223,7 +247,7 @@ public final class ReadFaults {
         try {
             long size = node.store().stat(location).map(info -> info.size()).orElse(0L);
             for (; offset < size; offset += READ_BYTES) {
-                node.store().read(new Slice(location, offset, Math.min(READ_BYTES, size - offset)));
+                read(new Slice(location, offset, Math.min(READ_BYTES, size - offset)));
             }
             return null;
         } catch (TidemarkException e) {

@@ -240,6 +240,26 @@ class UnreadableObjectTest {
     }
 
     @Test
+    void aFileThatIsThrottledForGoodIsPassedOverAndEndsItsBuild() {
+        withImports(story -> {
+            String file = firstFile(story);
+            story.cluster.faults().refuse(reads(file::equals), _ -> StoreFault.ofRead(StoreFault.Kind.THROTTLED, file, "slow down"), FOR_GOOD);
+            story.cluster.oracle().allowToMiss(file);
+            story.plan(Layout.SORTED, "tag");
+            story.write(row(1, "again"));
+
+            story.client.process().sleep(Duration.ofMinutes(30));
+            assertThat(story.state().index("tag").building()).isTrue();
+            assertThatThrownBy(() -> insist(story, story::compact)).hasMessageContainingAll(file, "--give-up");
+            assertThat(story.state().tail().unsettledBy(Long.MAX_VALUE)).isFalse();
+
+            story.client.process().sleep(Duration.ofMinutes(40));
+            assertThat(story.state().index("tag").reason()).contains(file);
+            story.cluster.faults().heal();
+        });
+    }
+
+    @Test
     void aBuildOutlastsTheThrottlingOfOneFile() {
         withImports(story -> {
             String file = firstFile(story);
