@@ -1,5 +1,7 @@
 package io.tidemark.node;
 
+import io.tidemark.format.part.TablePaths;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.store.FolderStore;
@@ -122,6 +124,21 @@ class ErasureTest {
         assertThat(purge(table).ok().get("left").findValuesAsText("location"))
                 .containsAll(left.stream().map(file -> file.toUri().toString()).toList());
         assertThat(holders()).hasSameSizeAs(left);
+    }
+
+    @Test
+    void aPurgeDiscardsWhatAKilledServerLeftOfMetadataAndPlans() throws IOException {
+        Api table = fill(cluster.start("both"), "");
+        TablePaths paths = new TablePaths(table.get("").ok().get("id").asText());
+        long now = System.currentTimeMillis();
+        for (String folder : List.of(paths.iceberg(now), paths.plans())) {
+            Path left = Files.createDirectories(cluster.store().resolve(folder)).resolve(".pending-1-object-ab");
+            Files.setLastModifiedTime(Files.writeString(left, NAME), FileTime.fromMillis(now - 120_000));
+        }
+        table.erase("id\n" + KEY + "\n");
+
+        assertThat(reasons(purge(table))).isEmpty();
+        assertThat(holders()).isEmpty();
     }
 
     @Test

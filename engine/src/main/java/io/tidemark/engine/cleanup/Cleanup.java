@@ -134,7 +134,7 @@ public final class Cleanup {
                                     : Math.max(LEAST_LISTS_PER_ROUND, lists.size() / ROUNDS_PER_LIST))
                     .forEach(released::veilAbsent);
         }
-        new UnfinishedWrites(node, state).discardUseless();
+        new UnfinishedWrites(node, state).discardUseless(effort);
     }
 
     /** Whether the stamps call an instant or an upload old that no server has watched for long enough. */

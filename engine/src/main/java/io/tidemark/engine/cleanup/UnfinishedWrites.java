@@ -1,5 +1,6 @@
 package io.tidemark.engine.cleanup;
 
+import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.Storage;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.TableLog;
@@ -14,7 +15,7 @@ record UnfinishedWrites(Storage node, TableState state) {
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
 
     /** Discards those that can no longer become a part of the table. */
-    void discardUseless() {
+    void discardUseless(Effort effort) {
         Garbage garbage = new Garbage(state);
         TableLog log = new TableLog(node.store(), state.id());
         long checkpoint = log.latestCheckpointSlot();
@@ -24,6 +25,9 @@ record UnfinishedWrites(Storage node, TableState state) {
                         || log.isTrimmedBy(checkpoint, target)
                         || log.isPageLeftBy(state, target)) {
                     return true;
+                }
+                if (effort == Effort.PURGE && isMadeOnDemand(target)) {
+                    return isOlder(write, LEAST_PATIENCE.toMillis());
                 }
                 if (state.paths().pinOf(target).isPresent()
                         || state.paths().uploadOf(target).isPresent()) {
@@ -49,7 +53,16 @@ record UnfinishedWrites(Storage node, TableState state) {
     private boolean isOld(Unfinished write) {
         long patience =
                 Math.max(LEAST_PATIENCE.toMillis(), state.header().retention().requestSeconds() * 1000);
-        return node.scheduler().nowMillis() - write.sinceMillis() > patience;
+        return isOlder(write, patience);
+    }
+
+    private boolean isOlder(Unfinished write, long millis) {
+        return node.scheduler().nowMillis() - write.sinceMillis() > millis;
+    }
+
+    /** No commit names these, and the next reader writes them again. */
+    private boolean isMadeOnDemand(String target) {
+        return target.startsWith(state.paths().iceberg()) || target.startsWith(state.paths().plans());
     }
 
     private List<String> folders() {
