@@ -1,9 +1,5 @@
 package io.tidemark.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,12 +20,16 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import gives the values that the files' writer meant, or is refused. */
 @Tag("slow")
@@ -193,7 +193,9 @@ class ImportedValuesTest {
     void anImportedKeyThatIsTooLongToWriteCanBeDeleted(int length) throws IOException {
         String row = "{\"id\":\"" + "k".repeat(length) + "\"}";
         String table = "lengthy" + length;
-        String others = IntStream.range(0, 300).mapToObj(id -> "{\"id\":\"b" + id + "\"}\n").collect(Collectors.joining());
+        String others = IntStream.range(0, 300)
+                .mapToObj(id -> "{\"id\":\"b" + id + "\"}\n")
+                .collect(Collectors.joining());
         String doomed = others + row + "\n{\"id\":\"c\"}\n";
         save(table + "/a", "id:string", doomed + "{\"id\":\"a\"}");
         shell.ok("import " + table + " lake/" + table + " --key id");

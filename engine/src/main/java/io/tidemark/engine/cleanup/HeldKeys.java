@@ -1,6 +1,5 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.engine.job.Effort;
@@ -10,6 +9,7 @@ import io.tidemark.engine.job.Term;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.tail.KeySetBuilder;
+import io.tidemark.format.tail.KeySetReader;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.KeysMoved;
@@ -92,9 +92,11 @@ record HeldKeys(Term term) {
                     KeySetBuilder builder = new KeySetBuilder(digesting);
                     KeySetReader reader = Readers.of(term.node()).keySets();
                     if (digesting) {
-                        reader.forEachDigest(keys, 0, keys.count(), (_, hash, digest) -> builder.addDigest(hash, digest));
+                        reader.forEachDigest(
+                                keys, 0, keys.count(), (_, hash, digest) -> builder.addDigest(hash, digest));
                     } else {
-                        reader.forEachKey(keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
+                        reader.forEachKey(
+                                keys, 0, keys.count(), (_, bytes, start, end) -> builder.add(bytes, start, end));
                     }
                     byte[] bytes = builder.finish();
                     String location = job.output().names(term.node(), "keys").get();

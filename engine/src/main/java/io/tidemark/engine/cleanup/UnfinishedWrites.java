@@ -1,7 +1,7 @@
 package io.tidemark.engine.cleanup;
 
-import io.tidemark.engine.job.Effort;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.job.Effort;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.state.TableState;
@@ -62,7 +62,8 @@ record UnfinishedWrites(Storage node, TableState state) {
 
     /** No commit names these, and the next reader writes them again. */
     private boolean isMadeOnDemand(String target) {
-        return target.startsWith(state.paths().iceberg()) || target.startsWith(state.paths().plans());
+        return target.startsWith(state.paths().iceberg())
+                || target.startsWith(state.paths().plans());
     }
 
     private List<String> folders() {

@@ -1,7 +1,5 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.format.part.Part;
-import io.tidemark.format.part.KeysRef;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
@@ -12,7 +10,9 @@ import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.part.KeysRef;
 import io.tidemark.format.part.OfferedPart;
+import io.tidemark.format.part.Part;
 import io.tidemark.format.part.PartLoader;
 import io.tidemark.format.part.PartToken;
 import io.tidemark.format.part.TableSpec;
@@ -109,9 +109,12 @@ final class CommitLoader {
     }
 
     private void requireLevelFor(Part part) {
-        if (part.keys() instanceof KeysRef keys && keys.digested() && leader.term().state().header().level() < KeysRef.LEVEL_OF_DIGESTED_UPLOADS) {
-            throw ErrorCode.TOO_LARGE.error("Cannot delete neighbouring keys that have over 16 MiB together below feature level "
-                    + KeysRef.LEVEL_OF_DIGESTED_UPLOADS + ". Delete fewer at a time, or finish the upgrade.");
+        if (part.keys() instanceof KeysRef keys
+                && keys.digested()
+                && leader.term().state().header().level() < KeysRef.LEVEL_OF_DIGESTED_UPLOADS) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "Cannot delete neighbouring keys that have over 16 MiB together below feature level "
+                            + KeysRef.LEVEL_OF_DIGESTED_UPLOADS + ". Delete fewer at a time, or finish the upgrade.");
         }
     }
 

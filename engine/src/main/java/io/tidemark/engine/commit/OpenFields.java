@@ -294,11 +294,12 @@ final class OpenFields {
             }
         };
         if (part.keys() instanceof KeysRef digests && digests.digested()) {
-            new KeySetReader(node.store(), node.cache()).forEachDigest(digests, 0, digests.count(), (position, hash, digest) -> {
-                if (wanted.test(hash)) {
-                    visitor.visit(position, hash, digest);
-                }
-            });
+            new KeySetReader(node.store(), node.cache())
+                    .forEachDigest(digests, 0, digests.count(), (position, hash, digest) -> {
+                        if (wanted.test(hash)) {
+                            visitor.visit(position, hash, digest);
+                        }
+                    });
         } else if (part.keys() instanceof KeysRef keys && keys.count() > 0 && part.data() == null) {
             new KeySetReader(node.store(), node.cache()).forEachKey(keys, 0, keys.count(), digesting);
         } else if (part.data() instanceof ParquetSource file) {

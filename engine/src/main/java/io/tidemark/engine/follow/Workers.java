@@ -73,7 +73,7 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
     }
 
     private static TaskGroup groupFor(boolean small) {
-        return small ? new TaskGroup(Lane.QUICK) : new TaskGroup(Lane.UPKEEP, true);
+        return small ? TaskGroup.awaited() : new TaskGroup(Lane.UPKEEP, true);
     }
 
     Result await(CompletableFuture<Result> task, BooleanSupplier overtaken) {

@@ -216,7 +216,10 @@ public final class ReadFaults {
             if (StoreFault.is(StoreFault.Kind.THROTTLED, e)) {
                 long now = node.scheduler().nanoTime();
                 throttled.values().removeIf(time -> now - time.lastNanos() > LONGEST_GAP_IN_THROTTLING.toNanos());
-                throttled.merge(slice.location(), new Throttling(now, now), (time, _) -> new Throttling(time.firstNanos(), now));
+                throttled.merge(
+                        slice.location(),
+                        new Throttling(now, now),
+                        (time, _) -> new Throttling(time.firstNanos(), now));
             }
             throw e;
         }

@@ -1,8 +1,5 @@
 package io.tidemark.engine.verify;
 
-import java.util.stream.Gatherers;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
@@ -21,7 +18,10 @@ import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.Tail;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,8 +114,7 @@ public final class DuplicateReport {
 
     /** The table may have too many to list. */
     private static Stream<DataFile> searched(TableState state) {
-        return state.filesAt(state.instant(), FileTrait.NOT_UPSERTED)
-                .filter(state.tail()::isPastOwnCommit);
+        return state.filesAt(state.instant(), FileTrait.NOT_UPSERTED).filter(state.tail()::isPastOwnCommit);
     }
 
     private boolean fitsOneTask(TableState state) {
@@ -127,7 +126,9 @@ public final class DuplicateReport {
     private static Stream<DataFile> searchedAmong(Set<Long> ids, TableState state) {
         return ids.stream()
                 .flatMap(id -> Stream.ofNullable(state.file(id)))
-                .filter(file -> file.visibleAt(state.instant()) && !file.upserted() && state.tail().isPastOwnCommit(file));
+                .filter(file -> file.visibleAt(state.instant())
+                        && !file.upserted()
+                        && state.tail().isPastOwnCommit(file));
     }
 
     /** It is asked twice a second while the count waits, so the pass over all files comes last. */
@@ -137,7 +138,8 @@ public final class DuplicateReport {
                         .allMatch(stored -> stored.damaged().isEmpty())
                 && !missesWrites(state, index)
                 && DuplicateKeys.haveEntries(searchedAmong(index.coverage().debt(), state), index)
-                && Stream.concat(searchedAmong(state.tail().log().behind().keySet(), state), searched(state)).noneMatch(file -> lags(state.tail(), file));
+                && Stream.concat(searchedAmong(state.tail().log().behind().keySet(), state), searched(state))
+                        .noneMatch(file -> lags(state.tail(), file));
     }
 
     /** Whether the log may lack rows of it that the settled commits have superseded. */

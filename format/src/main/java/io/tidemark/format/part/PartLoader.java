@@ -167,6 +167,9 @@ public final class PartLoader {
                 entries.put(index.id(), List.of(UnsortedShard.ofKeySet(keySet, keys, data.rows())));
             }
         }
-        return new Part(data, keys == null ? null : new KeysRef(keys, sidecar.rows(), sidecar.keysId() == Sidecar.DIGESTED_KEYS), entries);
+        return new Part(
+                data,
+                keys == null ? null : new KeysRef(keys, sidecar.rows(), sidecar.keysId() == Sidecar.DIGESTED_KEYS),
+                entries);
     }
 }

@@ -33,7 +33,6 @@ record Sidecar(int rows, long dataSize, int footerChecksum, Map<Long, byte[]> se
     /** In place of {@link #KEYS}, so that a server which does not know it refuses the part. */
     static final long DIGESTED_KEYS = Long.MAX_VALUE - 1;
 
-
     private static final Envelope VERSION_1 = new Envelope("TMPT", 1);
     private static final Envelope VERSION_2 = new Envelope("TMPT", 2);
     private static final int HEADER_BYTES = 20;

@@ -137,8 +137,8 @@ public final class IcebergSources implements Sources, AutoCloseable {
                     + catalogs.keySet() + ". Start every server with --catalog " + name.catalog() + "=FILE.");
         }
         try {
-            TableMetadata metadata = looks.computeIfAbsent(name, _ -> new Looks<>(scheduler, () -> load(catalog, name)))
-                    .next();
+            TableMetadata metadata =
+                    looks.computeIfAbsent(name, _ -> looksAt(catalog, name)).next();
             onLoad.accept(name, metadata);
             return metadata;
         } catch (TidemarkException e) {
@@ -220,6 +220,17 @@ public final class IcebergSources implements Sources, AutoCloseable {
                             + ", and only versions 1 to " + NEWEST_FORMAT_VERSION + " can be followed");
         }
         return metadata;
+    }
+
+    private Looks<TableMetadata> looksAt(SourceCatalog catalog, SourceName name) {
+        Runnable unblock = () -> {
+            if (catalog.mayRunOutOfConnections() && mayReconnect(name.catalog())) {
+                scheduler.start(catalog::reconnect);
+            }
+        };
+        return new Looks<>(
+                scheduler,
+                new RepeatedQuestion<>(scheduler, catalog.repeatedLoads(), () -> load(catalog, name), unblock));
     }
 
     private TableMetadata load(SourceCatalog catalog, SourceName name) {

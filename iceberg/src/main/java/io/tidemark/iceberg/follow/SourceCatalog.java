@@ -7,6 +7,7 @@ import io.tidemark.timeline.state.SourceName;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -43,6 +44,8 @@ final class SourceCatalog implements AutoCloseable {
     private static final Map<String, String> READ_ONLY =
             Map.of("jdbc.init-catalog-tables", "false", "jdbc.schema-version", "V0");
 
+    private static final int MOST_REPEATED_LOADS = 32;
+
     /** @param use each load holds its read lock */
     private record Client(
             Catalog catalog, AutoCloseable closer, Map<TableIdentifier, TableOperations> loaded, ReadWriteLock use) {
@@ -54,6 +57,7 @@ final class SourceCatalog implements AutoCloseable {
     private final String name;
     private final Map<String, String> properties = new HashMap<>(DEFAULTS);
     private final StoreFileIO io;
+    private final Semaphore repeatedLoads = new Semaphore(MOST_REPEATED_LOADS);
     private final Map<TableIdentifier, TableMetadata> lastFromHive = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable Client> client = new AtomicReference<>();
 
@@ -123,6 +127,15 @@ final class SourceCatalog implements AutoCloseable {
             connected.loaded.put(table, operations);
         }
         return operations.current();
+    }
+
+    Semaphore repeatedLoads() {
+        return repeatedLoads;
+    }
+
+    /** The clients of JDBC and Hive have two, which lost requests can hold for good. */
+    boolean mayRunOutOfConnections() {
+        return !isRest(properties);
     }
 
     CatalogSecrets secrets() {

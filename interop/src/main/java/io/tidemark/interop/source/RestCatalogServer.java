@@ -55,6 +55,8 @@ public final class RestCatalogServer implements AutoCloseable {
 
     private final Map<String, String> jdbcProperties;
     private final JdbcCatalog catalog = new JdbcCatalog();
+    private final AtomicReference<CompletableFuture<?>> nextLoad =
+            new AtomicReference<>(CompletableFuture.completedFuture(true));
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpServer http;
     private final AtomicLong requestsOfFollowers = new AtomicLong();
@@ -152,6 +154,10 @@ public final class RestCatalogServer implements AutoCloseable {
         silence = end;
     }
 
+    public void holdNextLoadUntil(CompletableFuture<?> end) {
+        nextLoad.set(end);
+    }
+
     public long reportedScans() {
         return reportedScans.get();
     }
@@ -169,6 +175,9 @@ public final class RestCatalogServer implements AutoCloseable {
 
     private void handle(HttpExchange exchange) throws IOException {
         silence.join();
+        if (exchange.getRequestURI().getPath().contains("/tables/")) {
+            nextLoad.getAndSet(CompletableFuture.completedFuture(true)).join();
+        }
         try (exchange) {
             if (exchange.getRequestURI().getPath().endsWith("/metrics")) {
                 if (new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)

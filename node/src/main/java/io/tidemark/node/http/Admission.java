@@ -29,6 +29,8 @@ final class Admission {
     /** Below this a request's place in its lane is limit enough, so uploads never hold up a commit or a lookup. */
     private static final long FREE_BYTES = 64 << 10;
 
+    private static final long HEAP_PER_READ_ASIDE = 8 * FREE_BYTES;
+
     private static final int ACCOUNTS = HeapAccount.values().length;
 
     private static final Duration CUT_AFTER = Duration.ofSeconds(1);
@@ -38,7 +40,7 @@ final class Admission {
     private record Occupancy(Places places, Set<Ticket> holders) {}
 
     private final Map<Lane, Occupancy> lanes = new EnumMap<>(Lane.class);
-    private final Occupancy aside = new Occupancy(new Places(MOST_ASIDE), ConcurrentHashMap.newKeySet());
+    private final Occupancy aside;
     private final Heap heap;
     private final RequestClaims memory;
     private volatile long noneStalledNanos = System.nanoTime();
@@ -46,6 +48,9 @@ final class Admission {
     Admission(Heap heap) {
         this.heap = heap;
         memory = new RequestClaims(heap);
+        aside = new Occupancy(
+                new Places(Math.clamp(heap.sizeOf(HeapAccount.ALL) / HEAP_PER_READ_ASIDE, 1, MOST_ASIDE)),
+                ConcurrentHashMap.newKeySet());
         for (Lane lane : Lane.values()) {
             lanes.put(lane, new Occupancy(new Places(lane.maxConcurrent()), ConcurrentHashMap.newKeySet()));
         }

@@ -57,6 +57,18 @@ class OutrunFollowerTest {
         });
     }
 
+    @Test
+    void aWorkerWhoseRequestWasLostInAnOutageHoldsUpNoRead() {
+        tell((story, writer) -> {
+            Hold lost = holdWorkers(story);
+            append(writer, 3);
+            story.reach(lost);
+
+            assertFollowsTheLast(4, story);
+            lost.release();
+        });
+    }
+
     private static void tell(BiConsumer<Story, SourceWriter> plot) {
         Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, Settings.DEFAULT, story -> {
             ModelSource source = story.cluster.source();

@@ -243,7 +243,12 @@ class UnreadableObjectTest {
     void aFileThatIsThrottledForGoodIsPassedOverAndEndsItsBuild() {
         withImports(story -> {
             String file = firstFile(story);
-            story.cluster.faults().refuse(reads(file::equals), _ -> StoreFault.ofRead(StoreFault.Kind.THROTTLED, file, "slow down"), FOR_GOOD);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            reads(file::equals),
+                            _ -> StoreFault.ofRead(StoreFault.Kind.THROTTLED, file, "slow down"),
+                            FOR_GOOD);
             story.cluster.oracle().allowToMiss(file);
             story.plan(Layout.SORTED, "tag");
             story.write(row(1, "again"));

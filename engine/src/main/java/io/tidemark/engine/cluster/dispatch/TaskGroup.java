@@ -13,6 +13,7 @@ public final class TaskGroup {
 
     private static final int TASKS_PER_LAST_TASK = 8;
     private static final long MIN_SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long AWAITED_SLOW_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long UNKNOWN_SLOW_NANOS = Duration.ofSeconds(60).toNanos();
 
     final Lane lane;
@@ -24,6 +25,7 @@ public final class TaskGroup {
     final Set<String> doneBy = new HashSet<>();
     long submitted;
     boolean sealed;
+    private long slowAtFirstNanos = UNKNOWN_SLOW_NANOS;
     private long finished;
     private long totalNanos;
 
@@ -47,6 +49,13 @@ public final class TaskGroup {
         return new TaskGroup(lane, false, weight);
     }
 
+    /** For tasks that are known to take moments, and that reads wait for. */
+    public static TaskGroup awaited() {
+        TaskGroup group = new TaskGroup(Lane.QUICK);
+        group.slowAtFirstNanos = AWAITED_SLOW_NANOS;
+        return group;
+    }
+
     void finished(long nanos) {
         finished++;
         totalNanos += nanos;
@@ -54,7 +63,7 @@ public final class TaskGroup {
 
     boolean slow(long nanos) {
         if (finished == 0) {
-            return nanos > UNKNOWN_SLOW_NANOS;
+            return nanos > slowAtFirstNanos;
         }
         boolean last = sealed && (submitted - finished) * TASKS_PER_LAST_TASK <= submitted;
         return nanos

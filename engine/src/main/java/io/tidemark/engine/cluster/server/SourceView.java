@@ -40,6 +40,8 @@ public final class SourceView {
      */
     private static final Duration GAP_OF_CATCH_UPS = Sources.GAP_OF_LOOKS.plusMillis(2);
 
+    private static final Duration USUAL_CATCH_UP = Duration.ofMillis(200);
+
     private static final int IDLE_TIMES_AFTER_A_READ = 60;
     private static final int MOST_INSTANTS_REMEMBERED = 1024;
 
@@ -88,11 +90,21 @@ public final class SourceView {
     public void catchUpWithin(Duration maxLag) {
         Duration lag = caughtUp instanceof Moment last ? last.age(scheduler) : maxLag;
         if (lag.compareTo(maxLag) >= 0) {
-            catchUp();
+            if (followed()) {
+                awaitIdly(catchUps.next());
+            }
         } else if (lag.multipliedBy(2).compareTo(maxLag) > 0) {
             // If it fails, a later read waits for one of its own, and gets the error.
             var unused = catchUps.next();
         }
+    }
+
+    /** Reads of a table that is far behind would take the places and the memory of all others. */
+    private void awaitIdly(CompletableFuture<Long> run) {
+        if (!scheduler.awaitDone(run, USUAL_CATCH_UP)) {
+            scheduler.idle(() -> scheduler.await(run));
+        }
+        scheduler.await(run);
     }
 
     long oldestInstantWithin(Duration lag) {
