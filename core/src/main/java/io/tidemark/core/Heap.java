@@ -26,6 +26,7 @@ public final class Heap {
     private final Map<Cache<?, ?>, Long> caches = new WeakHashMap<>();
 
     private volatile int freeStepsOfCaches = STEPS;
+    private long setAside;
 
     public Heap(long bytes) {
         this.bytes = bytes;
@@ -42,6 +43,17 @@ public final class Heap {
     /** It holds nothing at first. */
     public Claim claim(HeapAccount account) {
         return new Claim(account);
+    }
+
+    /**
+     * For estimates that overlap with the accounts, such as that of tables' lists of files. Only caches give way to them. A
+     * negative number gives back.
+     */
+    public void keepFromCaches(long moreBytes) {
+        synchronized (this) {
+            setAside += moreBytes;
+        }
+        fitCaches();
     }
 
     void addCache(Cache<?, ?> cache, long budget) {
@@ -78,7 +90,7 @@ public final class Heap {
 
     /** Pages count a second time for the replies that are made of them, though that alone never empties a cache. */
     private synchronized int freeSteps() {
-        long free = Math.max(0, freeOf(HeapAccount.ALL) - heldOf(HeapAccount.FILES));
+        long free = Math.max(0, freeOf(HeapAccount.ALL) - setAside);
         return (int) Math.round((double) STEPS * Math.max(free / 2, free - heldOf(HeapAccount.PAGES)) / bytes);
     }
 

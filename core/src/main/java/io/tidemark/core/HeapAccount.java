@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 public enum HeapAccount {
     ALL(null, 16),
-    /** Tables' lists of files, and take-ins. These are estimates that overlap with other accounts, so only caches give way to them. */
-    FILES(null, 12),
 
     /** The bodies of commits, and of other requests that change something. */
     BODIES(ALL, 1),

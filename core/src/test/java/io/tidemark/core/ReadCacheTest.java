@@ -35,7 +35,7 @@ class ReadCacheTest {
         ReadCache cache = new ReadCache(new ManualClock(), 1 << 20, heap);
         IntStream.range(0, 2000).forEach(number -> cache.put(new Key(number), "footer", 1000));
 
-        heap.claim(HeapAccount.FILES).set(heap.sizeOf(HeapAccount.FILES));
+        heap.keepFromCaches(9 << 18);
 
         assertThat(cache.usedBytes()).isLessThanOrEqualTo(3 << 17);
     }

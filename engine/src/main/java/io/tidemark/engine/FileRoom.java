@@ -50,14 +50,15 @@ public final class FileRoom {
 
     private static final int SAMPLES_OF_A_TABLE = 16;
 
-    private final Heap.Claim claim;
+    private final Heap heap;
+    private final AtomicLong keptFromCaches = new AtomicLong();
     private final LongSupplier smallestHeapBytes;
     private final Supplier<List<TableState>> openTables;
     private final AtomicLong filesOnTheirWay = new AtomicLong();
     private final AtomicBoolean inLongListing = new AtomicBoolean();
 
     public FileRoom(Heap heap, LongSupplier smallestHeapBytes, Supplier<List<TableState>> openTables) {
-        this.claim = heap.claim(HeapAccount.FILES);
+        this.heap = heap;
         this.smallestHeapBytes = smallestHeapBytes;
         this.openTables = openTables;
     }
@@ -70,10 +71,8 @@ public final class FileRoom {
 
     /** Has the caches make room for the files that this server holds or is taking in. */
     public void fitCaches() {
-        long held = heldBytes();
-        synchronized (claim) {
-            claim.set(held + filesOnTheirWay.get() * (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE));
-        }
+        long held = heldBytes() + filesOnTheirWay.get() * (BYTES_OF_A_FILE + BYTES_OF_TAKING_A_FILE);
+        heap.keepFromCaches(held - keptFromCaches.getAndSet(held));
     }
 
     private long heldBytes() {

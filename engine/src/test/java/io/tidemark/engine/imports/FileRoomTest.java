@@ -1,5 +1,6 @@
 package io.tidemark.engine.imports;
 
+import io.tidemark.format.part.TablePaths;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,12 +71,17 @@ class FileRoomTest {
 
     @Test
     void aTakeInIsCountedAgainstTheCaches() {
-        Heap heap = new Heap(1 << 30);
-        FileRoom room = new FileRoom(heap, () -> 1 << 30, List::of);
+        Heap heap = scheduler.heap();
+        long bytes = heap.sizeOf(HeapAccount.ALL);
+        FileRoom room = new FileRoom(heap, () -> bytes, List::of);
+        ReadCache cache = new ReadCache(scheduler, bytes / 3);
+        cache.put(() -> new TablePaths("t"), "footers", bytes / 4);
+        assertThat(cache.usedBytes()).isPositive();
 
-        assertThat(room.during(100_000, () -> heap.heldOf(HeapAccount.FILES))).isGreaterThan(200L << 20);
+        long during = room.during(room.mostFiles() * 4 / 3, cache::usedBytes);
         room.fitCaches();
-        assertThat(heap.heldOf(HeapAccount.FILES)).isZero();
+
+        assertThat(during).isZero();
     }
 
     @Test
