@@ -7,3 +7,5 @@ An outside test of operators' steps (`t-ops/03`) ran `repair` on a followed Delt
 **Fix.** The sequencer refuses any job's record that would leave a followed file with fewer dead rows. The move then records its other files. The rule lies in the record's `decide`, so it holds at every feature level. It costs nothing.
 
 **Test.** `MovedVectorTest`.
+
+Seeds 16103 and 22218 of 557c6b39 show it too, and pass with this fix.

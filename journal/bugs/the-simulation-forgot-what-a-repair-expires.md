@@ -1,6 +1,6 @@
 # The simulation forgot what a repair expires
 
-**Found by** seed 12945 of 557c6b39, in a run beyond the seeds of CI.
+**Found by** seeds 12945, 30303 and 30314 of 557c6b39, in a run beyond the seeds of CI.
 
 **How it showed.** Instants expired after 0.1 s where they are kept for an hour.
 
@@ -8,4 +8,4 @@
 
 **Fix.** The check asks `Repairer`, which knows from the faults alone whether a repair may be running and a retained file's vector had no copy. The runbook now says that a plain repair can cost the earlier instants.
 
-**Test.** That seed passes on that commit with this change.
+**Test.** Those seeds pass on that commit with this change.

@@ -89,6 +89,19 @@ class LostDeletesTest {
     }
 
     @Test
+    void aVectorThatWasMadeAgainHoldsForTheOldestInstantToo() throws IOException {
+        site.write("t", 7);
+        foldAndClean();
+        // A restart would be a later event than the folding.
+        deleteWithItsTwin(newest(".vectors"));
+
+        long oldest =
+                site.shell.ok("repair t --json").json().get("oldest_instant").asLong();
+
+        assertThat(site.ids("scan t --at " + oldest)).isEqualTo(allBut());
+    }
+
+    @Test
     void aLostVectorCostsNoFileAndOnlyItsPlainDeletes() throws IOException {
         site.write("t", 7);
         site.shell.ok("delete t --key 1");

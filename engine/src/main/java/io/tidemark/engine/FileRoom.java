@@ -2,7 +2,6 @@ package io.tidemark.engine;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Heap;
-import io.tidemark.core.HeapAccount;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.store.ObjectInfo;

@@ -53,10 +53,12 @@ public record FindSuperseded(
         }
         VectorPack pack = new VectorPack(output.names(node, "vectors").get());
         Done done = new Done(new TreeMap<>(), new TreeMap<>());
+        // A file is folded past its last commit, whose instant stays readable.
+        long lastWrite = later.stream().mapToLong(DatedFile::newestWrite).max().orElse(0);
         for (Found some : found) {
             DataFile file = some.dated().file();
             DeletionVector.Builder dead = new DeletionVector.Builder();
-            some.dead().stream().forEach(position -> dead.add(position, file.foldedThrough()));
+            some.dead().stream().forEach(position -> dead.add(position, Math.min(lastWrite, file.foldedThrough())));
             DeletionVector vector = readers.vectorsOf(List.of(file)).getFirst().union(dead.build());
             done.vectors().put(file.id(), new VectorRef(pack.add(vector), vector.size()));
             done.folded().put(file.id(), some.folded().cardinality());

@@ -1,6 +1,5 @@
 package io.tidemark.engine.imports;
 
-import io.tidemark.format.part.TablePaths;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.commit.Commit;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
