@@ -22,6 +22,6 @@ Missing files are looked at once more before the later snapshot is recorded, sin
 
 **What the fix broke at first.** A tester found two regressions. Each denied version had its own minute, so twenty of them stopped reads for as many minutes; now one wait serves a whole pass. And a damaged old checkpoint after a hole failed every look; now the next checkpoint is used. Each has a test.
 
-**Still so.** A mending, or a retake after a lost vector, expires every snapshot that was followed before it.
+**Later.** A mending and a retake still expired every earlier snapshot. [That and the minute](sound-snapshots-expired-with-a-faulty-one.md) have since changed.
 
 **Tests.** `DeltaFollowingTest.everyWholeVersionIsFollowedHoweverManyBrokenOnesLieBetween` and `afterAHoleEveryVersion…`, `PassingOverTest`, and `FollowTest.aWritersFastClockCostsNoSnapshotAndNoPlan`. The simulation accepted every `expired`, and now demands each version that its source serves. That check first failed four seeds by its own fault: it forgot that `clean` can shorten the retention. The mutation is `follow-every-survivor`.

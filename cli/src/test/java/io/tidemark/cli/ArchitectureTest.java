@@ -117,7 +117,7 @@ class ArchitectureTest {
     @CsvSource({
         "IndexFailed, BuildFailures AbortIndex SchemaFollowed",
         "Cleaned, Cleanup ExpiryProof EarlyExpiry LostReceipts FilesWithdrawn SnapshotsLost",
-        "SnapshotsLost, RemovalInquiry",
+        "SnapshotsLost, ExpiryProof",
         "FilesWithdrawn, EarlyExpiry"
     })
     void fewClassesMakeARecordThatCannotBeUndone(String change, String makers) {

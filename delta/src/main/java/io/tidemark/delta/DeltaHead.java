@@ -72,7 +72,7 @@ final class DeltaHead implements SourceHead {
         SortedMap<Long, Schema> changes = new TreeMap<>(schemas);
         changes.put(commits.getLast().version(), look.schema());
         long oldest = state.snapshots().firstEntry().getValue().id();
-        this.names = before.through(look.uuid(), oldest, followed, state.schema(), changes);
+        this.names = before.through(look, oldest, followed, state.schema(), changes);
     }
 
     /**
@@ -85,7 +85,7 @@ final class DeltaHead implements SourceHead {
         if (!(following.position() instanceof SourceSnapshot position)) {
             SortedMap<Long, Schema> first = new TreeMap<>(Map.of(current().id(), schema()));
             NameHistory none = NameHistory.ofNewTable(state.header().level());
-            return new DeltaHead(log, latest, commits, none.through(uuid(), 0, 0, schema(), first));
+            return new DeltaHead(log, latest, commits, none.through(this, 0, 0, schema(), first));
         }
         NameHistory before = DeltaJson.read(following.noted().memory(), NameHistory.class);
         List<Commit> since = log.since(position.id(), latest);
@@ -104,8 +104,17 @@ final class DeltaHead implements SourceHead {
     }
 
     @Override
+    public Optional<List<Schema>> schemasSince(SourceSnapshot followed) {
+        return Optional.of(List.copyOf(schemas.values())).filter(_ -> continues(followed));
+    }
+
+    private boolean continues(SourceSnapshot followed) {
+        return commits.getFirst().version() <= followed.id() + 1;
+    }
+
+    @Override
     public boolean retypesADroppedField() {
-        return names.retypesADroppedField(schema());
+        return names.retypesADroppedField(this);
     }
 
     @Override
@@ -249,7 +258,7 @@ final class DeltaHead implements SourceHead {
     @Override
     public boolean bindsAsAt(SourceSnapshot followed) {
         return !latest.metadata().mapping().equals("id")
-                || (commits.getFirst().version() <= followed.id() + 1
+                || (continues(followed)
                         && commits.stream()
                                 .noneMatch(commit -> commit.version() > followed.id() && commit.replacesTheTable()));
     }

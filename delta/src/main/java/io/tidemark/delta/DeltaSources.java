@@ -13,6 +13,7 @@ import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,12 @@ public final class DeltaSources implements Sources {
     @Override
     public Optional<OverwriteWatch> watch(SourceName name) {
         return name.delta() ? Optional.empty() : catalogs.watch(name);
+    }
+
+    /** The size and the CRC-32C of a version's commit file, which tell it from that version of a copy. */
+    public static String fingerprintOf(SourceSnapshot version) {
+        Commit.Mark mark = Commit.Mark.parse(version.listing());
+        return mark.size() + ":" + mark.checksum();
     }
 
     @Override

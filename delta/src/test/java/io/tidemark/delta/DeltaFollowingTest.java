@@ -10,6 +10,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
@@ -61,7 +62,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -248,6 +251,80 @@ class DeltaFollowingTest {
             commit(madeAt(3));
         });
         assertThat(followedVersions()).doesNotContain(1L).endsWith(4L, 5L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"integer, long, false", "float, double, true", "integer, 'decimal(12,2)', false"})
+    void aFieldThatComesBackWiderExpiresNothing(String narrow, String wide, boolean widenedFirst) {
+        commit(metadata("first", withField(narrow)));
+        follow();
+        whileStopped(() -> {
+            commit(metadata("first", withField(widenedFirst ? wide : narrow)));
+            commit(metadata("first"));
+        });
+        followedVersions();
+        commit(metadata("first", withField(wide)));
+        assertThat(followedVersions()).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void theNotesOnNamesGrowByWhatChangedAndStillTellEachVersionsMeaning() {
+        IntFunction<String> field = i -> "{\"name\":\"feature_%d\",\"type\":\"long\"}".formatted(i);
+        IntFunction<String> first = count -> IntStream.range(0, count)
+                .mapToObj(field)
+                .collect(Collectors.joining(",", "{\"type\":\"struct\",\"fields\":[", "]}"));
+        commit(metadata("first", first.apply(200)));
+        follow();
+        int atFirst = server.table("t").following().noted().memory().length();
+        for (int count = 201; count <= 220; count++) {
+            commit(metadata("first", first.apply(count)));
+            if (count % 5 == 0) {
+                followedVersions();
+            }
+        }
+        commit(metadata(
+                        "first",
+                        first.apply(220)
+                                .replace(
+                                        "\"feature_205\"",
+                                        "\"feature_205\",\"metadata\":{\"delta.columnMapping.physicalName\":\"col-1\"}"))
+                .replace("\"configuration\":{}", "\"configuration\":{\"delta.columnMapping.mode\":\"name\"}"));
+        followedVersions();
+        assertThat(server.table("t").following().noted().memory().length()).isLessThan(2 * atFirst);
+        SourceHead head = sources(store).look(SourceName.ofDelta(PLACE)).seenBy(server.table("t"));
+        assertThat(LongStream.rangeClosed(1, 22)
+                        .filter(at -> !head.namesReusedSince(at).orElseThrow().isEmpty()))
+                .isEqualTo(LongStream.rangeClosed(7, 21).boxed().toList());
+    }
+
+    @Test
+    void aMendingExpiresOnlyTheVersionsThatDiffer() {
+        follow();
+        Stream.of("b", "c", "d").forEach(name -> write(name, name.charAt(0)));
+        commit(action("add", "b"));
+        commit(action("add", "c"));
+        commit(madeAt(1));
+        commit(madeAt(2));
+        followedVersions();
+        version = 1;
+        commit(action("add", "d"));
+        assertThat(server.source("t").differsFrom(4)).contains(true);
+        await().ignoreExceptions()
+                .untilAsserted(() -> assertThat(LongStream.range(0, 5).mapToObj(this::rowsOrErrorAt))
+                        .containsExactly(3L, 4L, ErrorCode.EXPIRED, ErrorCode.EXPIRED, 5L));
+    }
+
+    @Test
+    void aFileThatIsTakenInAgainExpiresOnlyTheVersionsThatHadIt() {
+        follow();
+        write("b", new Random(1).ints(100_000).toArray());
+        commit(action("add", "b"));
+        commit(madeAt(1));
+        followedVersions();
+        write("b", new Random(2).ints(100_000).toArray());
+        server.execute("t", new Repair(List.of(), false, false));
+        assertThat(LongStream.range(0, 3).mapToObj(this::rowsOrErrorAt))
+                .containsExactly(3L, ErrorCode.EXPIRED, 100_003L);
     }
 
     @Test
@@ -793,6 +870,17 @@ class DeltaFollowingTest {
                 "t", new CreateIndex(new IndexPlanned("request", "index", List.of(column), Layout.SORTED, 0, include)));
         await().atMost(Duration.ofSeconds(40))
                 .until(() -> server.table("t").index("index").ready());
+    }
+
+    private Object rowsOrErrorAt(long at) {
+        try (Answer answer = server.reader("t")
+                .scan(ReadOptions.LATEST.withAt(server.source("t").instantOf(at)))) {
+            AtomicLong rows = new AtomicLong();
+            answer.forEachRemaining(_ -> rows.incrementAndGet());
+            return rows.get();
+        } catch (TidemarkException e) {
+            return e.code();
+        }
     }
 
     private List<Object> column(String name) {

@@ -33,8 +33,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
@@ -322,6 +324,22 @@ class ConnectorPlansTest {
         assertThat(positions(asking.apply("one", "file:" + place))).containsExactly("file:" + place + "/x y.parquet#3");
         assertThat(reason(asking.apply("two", "file:" + place))).isEqualTo("snapshot_unknown");
         assertThat(reason(asking.apply("one", "file:" + place + "-copy"))).isEqualTo("not_followed");
+
+        byte[] commit = Files.readAllBytes(place.resolve("_delta_log/%020d.json".formatted(0)));
+        CRC32C checksum = new CRC32C();
+        checksum.update(commit);
+        LongFunction<PlanRequest> proving =
+                sum -> PlanRequest.of(Source.delta("one", "file:" + place), 0, commit.length + ":" + sum, one)
+                        .withWait(Duration.ofSeconds(10));
+        for (int next = 1; next <= 2; next++) {
+            assertThat(positions(proving.apply(checksum.getValue()))).hasSize(1);
+            assertThat(reason(proving.apply(checksum.getValue() + 1)))
+                    .as("a diverged copy")
+                    .isEqualTo("snapshot_unknown");
+            Files.move(
+                    Files.writeString(place.resolve("draft"), "{\"commitInfo\":{}}"),
+                    place.resolve("_delta_log/%020d.json".formatted(next)));
+        }
     }
 
     private void follow(String... indexes) throws Exception {

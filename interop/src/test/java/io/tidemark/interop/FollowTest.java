@@ -48,6 +48,7 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
@@ -78,6 +79,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -1147,6 +1149,50 @@ class FollowTest {
                     .build();
             return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIndexIsBuiltAgainWithoutAnIncludedColumnThatWasWidenedAndDroppedUnseen(boolean expired) {
+        create(2);
+        source.updateSchema().addColumn("weight", Types.FloatType.get()).commit();
+        cluster.client.follow(name, "rest", "db." + name, null);
+        cluster.client
+                .table(name)
+                .createIndex(IndexDefinition.of("id", "id").including("code", "weight"))
+                .awaitReady();
+        var unseen = source.newTransaction();
+        unseen.updateSchema().updateColumn("weight", Types.DoubleType.get()).commit();
+        unseen.newAppend()
+                .appendFile(
+                        new SourceFiles(unseen.table()).data(List.<Object[]>of(new Object[] {2, "c", "south", 1.5})))
+                .commit();
+        unseen.updateSchema().deleteColumn("weight").commit();
+        if (expired) {
+            unseen.newAppend().commit();
+            unseen.expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                    .commit();
+        }
+        unseen.commitTransaction();
+        assertThat(cluster.scan(name)).hasSize(1);
+        assertThat(index("id").awaitReady().include()).containsExactly("code");
+        assertThat(lookUp("id", 2, Read.latest())).hasSize(1);
+    }
+
+    /** A poll may come first, and then the plan has the same answer without the race. */
+    @RepeatedTest(3)
+    void aPlanThatAnExpiryOvertakesIsExpired() {
+        create(2);
+        append(0, 2, "north");
+        long first = current();
+        append(2, 4, "north");
+        cluster.client.follow(name, "rest", "db." + name, null);
+        catalog.afterNextLoadOfAFollower(
+                () -> source.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit());
+        assertThatThrownBy(() -> filesPlanned(first, "id", "1"))
+                .hasMessageContaining("it has expired or never existed");
     }
 
     @Test

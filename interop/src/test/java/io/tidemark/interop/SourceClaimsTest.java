@@ -336,7 +336,9 @@ class SourceClaimsTest {
         assertThat(found.missing() + found.extra()).isPositive();
         assertThat(found.problems().getFirst()).contains(fault.problem);
 
-        await().atMost(PATIENCE).until(() -> server.table(name).horizon() > wrong);
+        await().atMost(PATIENCE)
+                .untilAsserted(() ->
+                        assertThatThrownBy(() -> idsAt(wrong)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED));
         assertThat(ids()).isEqualTo(right);
         assertThat(verify().exact()).isTrue();
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A filter at exactly one snapshot.
  *
  * @param snapshotId for Delta, the version
- * @param manifestList that of an Iceberg snapshot
+ * @param manifestList that of an Iceberg snapshot. For Delta, {@code SIZE:CRC32C} of the version's commit file.
  * @param maxRows how many matches are still of use, or null for as many as cost less to fetch than a scan
  * @param catchUp how long to wait for a snapshot that is not indexed yet
  * @param nameMapping see {@link #withNameMapping}

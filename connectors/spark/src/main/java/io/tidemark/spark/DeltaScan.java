@@ -4,14 +4,20 @@ import io.tidemark.connector.Field;
 import io.tidemark.connector.Filter;
 import io.tidemark.connector.PlanRequest;
 import io.tidemark.connector.Source;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.FileSourceMetadataAttribute;
@@ -25,6 +31,7 @@ import org.apache.spark.sql.delta.actions.AddFile;
 import org.apache.spark.sql.delta.files.TahoeBatchFileIndex;
 import org.apache.spark.sql.delta.files.TahoeFileIndex;
 import org.apache.spark.sql.delta.stats.PreparedDeltaFileIndex;
+import org.apache.spark.sql.delta.util.FileNames;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.types.ArrayType;
@@ -38,6 +45,9 @@ import scala.Option;
 
 /** A query's scan of a Delta table, or one that MERGE, UPDATE or DELETE makes of the files that its transaction has noted as read. */
 final class DeltaScan implements SourceScan<AddFile> {
+    /** By Delta's snapshot, which its queries share. */
+    private static final Map<Object, String> FINGERPRINTS = Collections.synchronizedMap(new WeakHashMap<>());
+
     private final LogicalRelation leaf;
     private final HadoopFsRelation relation;
     private final DeltaReading reading;
@@ -89,7 +99,28 @@ final class DeltaScan implements SourceScan<AddFile> {
 
     @Override
     public PlanRequest request(Filter filter) {
-        return PlanRequest.of(source(), index().version(), null, filter);
+        return PlanRequest.of(source(), index().version(), fingerprintOfCommit(), filter);
+    }
+
+    /** At Tidemark's endpoint, the same path may be a copy with the same id and other commits. */
+    private String fingerprintOfCommit() {
+        Object snapshot = index() instanceof PreparedDeltaFileIndex prepared
+                ? prepared.preparedScan().scannedSnapshot()
+                : ((TahoeBatchFileIndex) index()).snapshot();
+        String known = FINGERPRINTS.get(snapshot);
+        if (known != null) {
+            return known;
+        }
+        Path commit = FileNames.unsafeDeltaFile(index().deltaLog().logPath(), index().version());
+        try (CheckedInputStream bytes = new CheckedInputStream(
+                commit.getFileSystem(index().deltaLog().newDeltaHadoopConf()).open(commit), new CRC32C())) {
+            String fingerprint = bytes.transferTo(OutputStream.nullOutputStream()) + ":"
+                    + bytes.getChecksum().getValue();
+            FINGERPRINTS.put(snapshot, fingerprint);
+            return fingerprint;
+        } catch (IOException e) {
+            throw new NoIndex("the commit of its version cannot be read: " + e.getMessage());
+        }
     }
 
     private static Optional<StructField> fieldOf(StructType schema, Attribute attribute) {

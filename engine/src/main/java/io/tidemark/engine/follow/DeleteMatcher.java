@@ -22,6 +22,9 @@ final class DeleteMatcher {
     /** Further equality deletes take another pass over the data files. A key takes about 80 bytes here. */
     private static final double KEYS_PER_PASS = 1 << 20;
 
+    /** So do the further keys of one file, long ones, and those that a writer has not counted. */
+    private static final long BYTES_PER_PASS = 128 << 20;
+
     /** An upsert usually brings deletes by key and by position. */
     private static final int KINDS_AT_ONCE = 2;
 
@@ -51,7 +54,7 @@ final class DeleteMatcher {
                 matchPositions(group);
             } else {
                 Groups.packed(group, deletion -> deletion.file().rows() / KEYS_PER_PASS)
-                        .forEach(pass -> matchKeys(source.columns(ids), pass, anyRemoved));
+                        .forEach(some -> matchKeys(source.columns(ids), some, anyRemoved));
             }
             return ids;
         });
@@ -86,10 +89,25 @@ final class DeleteMatcher {
 
     /** @param needsAll otherwise a row's first delete is enough */
     private void matchKeys(List<Column> columns, List<Deletion> deletions, boolean needsAll) {
-        DeletedKeys keys = new DeletedKeys(deletions, columns, node, source);
+        KeyPasses passes = new KeyPasses(
+                (deletion, visitor) -> ReadDeletedKeys.forEachKey(deletion.file(), columns, node, source, visitor),
+                BYTES_PER_PASS,
+                parts -> matchParts(columns, parts, needsAll));
+        if (deletions.size() == 1) {
+            passes.readInTurn(deletions);
+        } else {
+            passes.readAtOnce(
+                    deletions,
+                    node.scheduler(),
+                    ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file)));
+        }
+    }
+
+    private void matchParts(List<Column> columns, List<DeletedKeys.Part> parts, boolean needsAll) {
+        DeletedKeys keys = new DeletedKeys(parts);
 
         List<Integer> affected = IntStream.range(0, targets.size())
-                .filter(i -> deletions.stream().anyMatch(deletion -> applies.test(deletion, targets.get(i))))
+                .filter(i -> parts.stream().anyMatch(part -> applies.test(part.deletion(), targets.get(i))))
                 .boxed()
                 .toList();
         long mostRows = affected.stream()

@@ -1,10 +1,7 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.engine.Storage;
-import io.tidemark.engine.source.SourceReader;
 import io.tidemark.format.key.HashFilter;
 import io.tidemark.format.key.KeyHash;
-import io.tidemark.format.schema.Column;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -29,15 +26,15 @@ final class DeletedKeys {
 
     private final HashFilter filter;
 
-    DeletedKeys(List<Deletion> unordered, List<Column> columns, Storage node, SourceReader source) {
-        deletions = unordered.stream()
-                .sorted(Comparator.comparingInt(Deletion::step))
+    /** Some or all of one delete file's keys. */
+    record Part(Deletion deletion, List<byte[]> keys) {}
+
+    DeletedKeys(List<Part> unordered) {
+        List<Part> parts = unordered.stream()
+                .sorted(Comparator.comparingInt(part -> part.deletion.step()))
                 .toList();
-        List<List<byte[]>> read = node.scheduler()
-                .map(
-                        deletions,
-                        ReadDeletedKeys.parallelReads(node, deletions.stream().map(Deletion::file)),
-                        deletion -> ReadDeletedKeys.keysOf(deletion.file(), columns, node, source));
+        deletions = parts.stream().map(Part::deletion).toList();
+        List<List<byte[]>> read = parts.stream().map(Part::keys).toList();
         keys = read.stream().flatMap(List::stream).toArray(byte[][]::new);
         starts = new int[read.size() + 1];
         deletionOfKey = new int[keys.length];

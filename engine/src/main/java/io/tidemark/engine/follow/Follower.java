@@ -92,8 +92,8 @@ public final class Follower {
     private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
     private volatile boolean firstDeletesWanted;
 
-    /** What made it stuck may have been mended since. */
-    private final AtomicBoolean repaired = new AtomicBoolean();
+    /** A repair or a first waiting read may change the outcome of a try that got stuck. */
+    private final AtomicBoolean retryAtOnce = new AtomicBoolean();
 
     /** Callers that have missed a file while the table lacks its first deletes. Only a new take-in shows whether it was removed. */
     private final AtomicInteger awaitingANewBeginning = new AtomicInteger();
@@ -101,6 +101,7 @@ public final class Follower {
     /** Set before a run's look, since an earlier look may still have the file. */
     private volatile boolean newBeginningWanted;
 
+    private volatile @Nullable Long askedNanos;
     private long takenInNanos;
     private boolean triedExactPaths;
     private volatile long polledNanos;
@@ -217,6 +218,10 @@ public final class Follower {
     public SourceHead catchUp(Duration patience) {
         long startNanos = term.scheduler().nanoTime();
         firstDeletesWanted = true;
+        if (!isAwaited()) {
+            retryAtOnce.set(true);
+        }
+        askedNanos = startNanos;
         while (true) {
 
             Reached last = awaitRun(patience.minus(term.scheduler().since(startNanos)));
@@ -228,6 +233,10 @@ public final class Follower {
             }
             term.awaitCondition(CHECK_INTERVAL, () -> !awaitsIndex());
         }
+    }
+
+    private boolean isAwaited() {
+        return askedNanos instanceof Long asked && term.scheduler().since(asked).compareTo(Sources.GAP_WHILE_IDLE) < 0;
     }
 
     /** Returns once the table has a snapshot's files, and so can be indexed. */
@@ -345,7 +354,7 @@ public final class Follower {
     /** Takes in afresh, with the source's deletes, the files that were restored or touched and have no digest. */
     public void retakeChangedFiles(Duration patience) {
         retakesWanted.incrementAndGet();
-        repaired.set(true);
+        retryAtOnce.set(true);
         catchUp(patience);
     }
 
@@ -437,7 +446,7 @@ public final class Follower {
     /** The source's cleanup may take the files of what was its current snapshot, or an old part of its log, so a failure counts only if it stays. */
     private SourceHead reachCurrent() {
         SourceHead head = look();
-        if (!repaired.getAndSet(false) && stuck instanceof Stuck last) {
+        if (!retryAtOnce.getAndSet(false) && stuck instanceof Stuck last) {
             Duration pause = last.cost.plus(last.snapshotId == head.current().id() ? PAUSE_WHILE_STUCK : Duration.ZERO);
             if (term.scheduler().since(last.sinceNanos).compareTo(pause) < 0) {
                 throw last.error;
@@ -507,7 +516,7 @@ public final class Follower {
         note(notes);
         new NestedIncludes(term, head).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term, room, outdated);
+            mirror = new Mirror(term, room, outdated, this::isAwaited);
         }
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);

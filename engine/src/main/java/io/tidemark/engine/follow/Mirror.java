@@ -28,6 +28,7 @@ import io.tidemark.timeline.state.SourceSnapshot;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -92,13 +94,20 @@ final class Mirror {
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
-    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated) {
+    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, BooleanSupplier awaited) {
         this.outdated = outdated;
         this.room = room;
         this.term = term;
         this.workers = new Workers(term);
         this.indexedDeletes = new IndexedDeletes(term, doubts);
-        this.passing = new PassingOver(term.node().store(), term.scheduler());
+        this.passing = new PassingOver(term.node().store(), term.scheduler(), this::retention, awaited);
+    }
+
+    /** A table that could not be read yet has promised no snapshot. */
+    private Duration retention() {
+        return position() == null || Following.lacksDeletes(term.state())
+                ? Duration.ZERO
+                : Duration.ofSeconds(term.state().header().retention().instantSeconds());
     }
 
     /** Follows each snapshot up to the current one. Those that cannot be read, or no longer, are passed over. */
@@ -184,10 +193,10 @@ final class Mirror {
         resume(head, pendingFromPosition(head), Set.of());
     }
 
-    /** The snapshots that it has followed would need the files' dead rows, so only the last of them is followed again. */
+    /** Takes some files in afresh. Of the snapshots that had them, only the last is followed again. */
     void retake(SourceHead head, Set<Long> fileIds) {
         resume(head, pendingFromPosition(head), fileIds);
-        expireEarlierSnapshots();
+        new Retaken(fileIds, term.state()).expire(term);
     }
 
     private List<Turn> pendingAfter(SourceHead head) {
@@ -238,7 +247,9 @@ final class Mirror {
      * @param replaced the ids of files to take in afresh
      */
     void mend(SourceHead head, Listing entries, Set<Long> replaced) {
-        retake(head, entries, replaced);
+        long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
+        reconcile(head, new Turn(head.current(), sinceMillis, false), entries, replaced);
+        new Retaken(replaced, term.state()).expire(term);
     }
 
     /** Once for each table, which is new or has reached the current snapshot. No file is indexed again. */
@@ -283,12 +294,6 @@ final class Mirror {
             state.requireListable(spellings.size());
         });
         term.record(new PathsSpelled(spellings, exact.memory()));
-    }
-
-    private void retake(SourceHead head, Listing entries, Set<Long> changed) {
-        long sinceMillis = term.state().snapshots().lastEntry().getValue().timeMillis();
-        reconcile(head, new Turn(head.current(), sinceMillis, false), entries, changed);
-        expireEarlierSnapshots();
     }
 
     private String layoutOf(SourceHead head) {
@@ -563,15 +568,20 @@ final class Mirror {
         }
     }
 
-    /** The instants before the last snapshot hold values that the source does not read, and an instant never changes. */
+    /** The snapshots with these files hold values that the source does not read, or lack their dead rows. An instant never changes. */
     static final class Retaken extends ExpiryProof {
-        private Retaken(TableState state) {
-            super(state.snapshots().lastKey(), state);
+        private Retaken(Set<Long> fileIds, TableState state) {
+            super(without(fileIds, state), state);
         }
-    }
 
-    private void expireEarlierSnapshots() {
-        new Retaken(term.state()).expire(term);
+        private static NavigableSet<Long> without(Set<Long> fileIds, TableState state) {
+            NavigableSet<Long> sound = snapshotsThat(_ -> true, state);
+            fileIds.stream()
+                    .flatMap(id -> Stream.ofNullable(state.file(id)))
+                    .filter(DataFile::removed)
+                    .forEach(file -> lifeOf(file, sound).clear());
+            return sound;
+        }
     }
 
     /** The footers of the added files have been read. */

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.Index;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -48,21 +49,20 @@ record NestedIncludes(Term term, SourceHead head) {
     /** A field that was only dropped is null in later files, and can stay. The snapshots on the way bring their files too. */
     private boolean isDisplaced(Column old) {
         String path = old.name().toLowerCase(Locale.ROOT) + ".";
-        Stream<Schema> onTheWay = new Lineage(head, term.state())
-                .pending().stream().flatMap(turn -> head.schemaOf(turn.snapshot()).stream());
+        Optional<List<Schema>> onTheWay = Optional.ofNullable(
+                        Objects.requireNonNull(term.state().following()).position())
+                .flatMap(head::schemasSince);
         return head.unreadableLately().stream().anyMatch(other -> path.startsWith(other.toLowerCase(Locale.ROOT) + "."))
-                || Stream.concat(Stream.of(head.schema()), onTheWay)
-                        .distinct()
+                || onTheWay.isEmpty()
+                || Stream.concat(Stream.of(head.schema()), onTheWay.get().stream())
                         .anyMatch(schema -> hasAnotherShape(old, schema));
     }
 
-    private static boolean hasAnotherShape(Column old, Schema schema) {
+    private boolean hasAnotherShape(Column old, Schema schema) {
         List<Integer> around = FieldPaths.idsTo(old);
         return SourceHead.fieldsIn(schema.columns())
                 .anyMatch(field -> field.id() == old.id()
-                        ? !Following.indexed(field)
-                                .type()
-                                .equals(Following.indexed(old).type())
+                        ? !head.keepsValues(field.type(), Following.indexed(old).type())
                         : around.contains(field.id()) && !(field.type() instanceof Type.Struct));
     }
 

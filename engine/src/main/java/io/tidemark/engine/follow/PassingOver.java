@@ -9,17 +9,22 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides when a snapshot that cannot be followed is left out. That is final once a later one is recorded, so it takes proof that the
- * fault is the snapshot's own, or else a failure of that very snapshot which has lasted.
+ * fault is the snapshot's own, or else a failure which has outlasted the retention. Only a read that waits for a later snapshot
+ * shortens that, and only if this one has a denied file or too many.
  */
 final class PassingOver {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -27,6 +32,8 @@ final class PassingOver {
 
     private final ObjectStore store;
     private final Scheduler scheduler;
+    private final Supplier<Duration> retention;
+    private final BooleanSupplier awaited;
     private final Map<Long, Long> failingSinceNanos = new HashMap<>();
 
     /** Each try reads a whole list of files, so a snapshot is not tried again while an earlier one shows that its reason stands. */
@@ -35,10 +42,13 @@ final class PassingOver {
     private final Set<String> standingReasons = new HashSet<>();
     private final Set<String> missing = new TreeSet<>();
 
-    /** An earlier snapshot of this pass has had its wait. One for each would stop reads for hours. */
-    private boolean hasWaited;
+    /** The longest that a snapshot of this pass has failed. A wait for each would stop reads for hours. */
+    private Duration waited = Duration.ZERO;
 
-    PassingOver(ObjectStore store, Scheduler scheduler) {
+    /** @param awaited whether a read is waiting for the latest snapshot */
+    PassingOver(ObjectStore store, Scheduler scheduler, Supplier<Duration> retention, BooleanSupplier awaited) {
+        this.retention = retention;
+        this.awaited = awaited;
         this.store = store;
         this.scheduler = scheduler;
     }
@@ -47,7 +57,7 @@ final class PassingOver {
     void end() {
         standingReasons.clear();
         missing.clear();
-        hasWaited = false;
+        waited = Duration.ZERO;
     }
 
     /** Returns why the snapshot is to be left out, or nothing if it was followed. Throws a failure that may pass. */
@@ -65,13 +75,8 @@ final class PassingOver {
                 if (!Mirror.mayLast(e)) {
                     throw e;
                 }
-                if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId)))) {
-                    StoreFault.unreadIn(e)
-                            .or(() -> e instanceof DamagedObjectException damage
-                                    ? Optional.of(damage.location())
-                                    : Optional.empty())
-                            .filter(location -> presenceOf(location) == Presence.DENIED)
-                            .ifPresent(this::noteMissing);
+                if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId, e)))) {
+                    deniedFileIn(e).ifPresent(this::noteMissing);
                     standingReasons.add(reasonOf(e));
                     leftOut.put(snapshotId, e);
                     return Optional.of(e);
@@ -136,13 +141,25 @@ final class PassingOver {
     }
 
     private Presence presenceOf(String location) {
-        return Presence.of(store, location);
+        return Presence.ofBytes(store, location);
     }
 
-    private boolean hasLasted(long snapshotId) {
-        hasWaited |= failingSinceNanos.get(snapshotId) instanceof Long since
-                && scheduler.since(since).compareTo(PATIENCE) >= 0;
-        return hasWaited;
+    private Optional<String> deniedFileIn(TidemarkException failure) {
+        return StoreFault.unreadIn(failure)
+                .or(() -> failure instanceof DamagedObjectException damage
+                        ? Optional.of(damage.location())
+                        : Optional.empty())
+                .filter(location -> Locations.isUri(location) && presenceOf(location) == Presence.DENIED);
+    }
+
+    private boolean hasLasted(long snapshotId, TidemarkException failure) {
+        waited = Collections.max(
+                List.of(waited, scheduler.since(Objects.requireNonNull(failingSinceNanos.get(snapshotId)))));
+        return waited.compareTo(PATIENCE) >= 0
+                && (waited.compareTo(retention.get()) >= 0
+                        || (awaited.getAsBoolean()
+                                && (failure.code() == ErrorCode.TOO_LARGE
+                                        || deniedFileIn(failure).isPresent())));
     }
 
     private static String reasonOf(TidemarkException failure) {

@@ -1,10 +1,9 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.FeatureLevel;
+import static io.tidemark.engine.follow.ExpiryProof.lifeOf;
+
 import io.tidemark.engine.Storage;
-import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
-import io.tidemark.timeline.change.SnapshotsLost;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 
 /** Decides which instants of a followed table are lost with a data file that could not be read. */
@@ -22,28 +20,8 @@ record RemovalInquiry(Storage node, TableState state) {
     private static final int LOOKS_AT_ONCE = 64;
 
     static final class Gone extends ExpiryProof {
-        private final SnapshotsLost later;
-
-        /** @param kept the instants of the snapshots that stay */
         private Gone(NavigableSet<Long> kept, TableState state) {
-            super(kept.first(), state);
-            later = new SnapshotsLost(
-                    state.snapshots().tailMap(kept.first(), false).keySet().stream()
-                            .filter(instant -> !kept.contains(instant))
-                            .toList(),
-                    state.retainedFiles(FileQuery.removedThrough(state.instant()))
-                            .filter(file -> file.removedAt() > kept.first()
-                                    && lifeOf(file, kept).isEmpty())
-                            .map(DataFile::id)
-                            .toList());
-        }
-
-        @Override
-        void expire(Term term) {
-            super.expire(term);
-            if (!later.instants().isEmpty()) {
-                term.record(later);
-            }
+            super(kept, state);
         }
     }
 
@@ -55,14 +33,9 @@ record RemovalInquiry(Storage node, TableState state) {
                         || new RemovedFile(node.store(), state, location).isGone(head))) {
             return Optional.empty();
         }
-        NavigableSet<Long> kept = stillListed(head);
-        lives.forEach(file -> lifeOf(file, kept).clear());
-        if (state.header().level() < FeatureLevel.declaredOn(SnapshotsLost.class)) {
-            state.snapshots().descendingKeySet().stream()
-                    .filter(instant -> !kept.contains(instant))
-                    .findFirst()
-                    .ifPresent(lastLost -> kept.headSet(lastLost).clear());
-        }
+        NavigableSet<Long> listed = stillListed(head);
+        lives.forEach(file -> lifeOf(file, listed).clear());
+        NavigableSet<Long> kept = ExpiryProof.keepable(listed, state);
         long removal = lives.stream().mapToLong(DataFile::removedAt).max().orElseThrow();
         missingAmongRemoved(removal, kept).forEach(file -> lifeOf(file, kept).clear());
         return Optional.of(new Gone(kept, state));
@@ -84,11 +57,6 @@ record RemovalInquiry(Storage node, TableState state) {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-    }
-
-    /** A view of those snapshots that have the file. */
-    private static Set<Long> lifeOf(DataFile file, NavigableSet<Long> snapshots) {
-        return snapshots.subSet(file.addedAt(), file.removedAt());
     }
 
     /** The instants of the snapshots that the source still has. Those after the look count as such. */

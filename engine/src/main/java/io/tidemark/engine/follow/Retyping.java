@@ -17,24 +17,12 @@ final class Retyping {
         }
         Map<Integer, Type> types = typesById(now.schema());
         return typesById(before).entrySet().stream()
-                .anyMatch(old -> types.get(old.getKey()) instanceof Type type
-                        && !keepsValues(old.getValue(), type)
-                        && !now.widens(old.getValue(), type));
+                .anyMatch(
+                        old -> types.get(old.getKey()) instanceof Type type && !now.keepsValues(old.getValue(), type));
     }
 
     private static Map<Integer, Type> typesById(Schema schema) {
         return SourceHead.fieldsIn(schema.columns())
                 .collect(Collectors.toMap(Column::id, Column::type, (one, _) -> one));
-    }
-
-    private static boolean keepsValues(Type from, Type to) {
-        return from.equals(to)
-                || (from.nested() && from.getClass() == to.getClass())
-                || (from == Type.Primitive.INT && to == Type.Primitive.LONG)
-                || (from == Type.Primitive.FLOAT && to == Type.Primitive.DOUBLE)
-                || (from instanceof Type.Decimal narrow
-                        && to instanceof Type.Decimal wide
-                        && narrow.scale() == wide.scale()
-                        && narrow.precision() <= wide.precision());
     }
 }

@@ -5,9 +5,12 @@ import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.source.SourceHead;
+import io.tidemark.timeline.change.SnapshotsDoubted;
 import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Pin;
+import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +33,7 @@ final class SourceChecks {
     /** A pause is this many times as long as the comparison before it. */
     private static final int RESTING_FACTOR = 200;
 
-    /** The snapshots that have not been compared after this much work expire. */
+    /** After this much work on earlier snapshots comes a pause. Below feature level 5, the rest of them expire. */
     private static final Duration LONGEST_WORK_ON_HISTORY = Duration.ofMinutes(10);
 
     /** A larger table waits for workers. */
@@ -113,6 +117,7 @@ final class SourceChecks {
         return !running.get()
                 && doubted.get() == NONE
                 && !doubtsHistory(state)
+                && doubtedThrough(state) == 0
                 && (isSmall(state) || (!hasChanged(state) && now - dueNanos >= 0));
     }
 
@@ -125,7 +130,10 @@ final class SourceChecks {
         long delay =
                 state.indexes().values().stream().anyMatch(Index::building) ? LONGEST_WAIT_FOR_A_BUILD.toNanos() : 0;
         return now - retryNanos >= 0
-                && (doubted.get() != NONE || doubtsHistory(state) || (hasChanged(state) && now - dueNanos >= delay));
+                && (doubted.get() != NONE
+                        || doubtsHistory(state)
+                        || doubtedThrough(state) > 0
+                        || (hasChanged(state) && now - dueNanos >= delay));
     }
 
     /** Nodes below level 4 believed writers' counts, so a table is compared once more when the last of them has gone. */
@@ -150,8 +158,20 @@ final class SourceChecks {
         if (!latest.same()) {
             report(state.instant(), latest);
             // If this term ends between the mending and the expiry, the next one looks at the history.
-            record(state, 0);
+            boolean oneByOne = ExpiryProof.canLoseOneSnapshot(state);
+            if (oneByOne) {
+                term.record(new SnapshotsDoubted(Following.PENDING));
+            } else {
+                record(state, 0);
+            }
             mend.accept(latest);
+            TableState mended = term.state();
+            long wrongId = state.snapshots().lastEntry().getValue().id();
+            new Unconfirmed(
+                            snapshot ->
+                                    !oneByOne || (snapshot.id() == wrongId && snapshot.instant() <= state.instant()),
+                            mended)
+                    .expire(term);
         } else {
             if (doubt >= state.horizon() && doubt < state.snapshots().lastKey()) {
                 expireIfWrong(head, doubt, depth, false);
@@ -165,6 +185,32 @@ final class SourceChecks {
         pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
         doubted.compareAndSet(doubt, NONE);
         dueNanos = term.scheduler().nanoTime() + pause.toNanos();
+        if (doubtedThrough(term.state()) > 0) {
+            clearDoubts(latest.replaced().isEmpty() ? SourceComparison.Depth.DELETES : SourceComparison.Depth.FOOTERS);
+        }
+    }
+
+    /** Newest first. Each snapshot can be read again, or expires, by its own comparison. */
+    private void clearDoubts(SourceComparison.Depth depth) {
+        long startNanos = term.scheduler().nanoTime();
+        TableState state = term.state();
+        SourceHead head = term.node()
+                .sources()
+                .look(Objects.requireNonNull(state.following()).source())
+                .seenBy(state);
+        long through = Math.min(doubtedThrough(state), state.snapshots().lastKey() - 1);
+        for (long snapshot : state.snapshots().headMap(through, true).descendingKeySet()) {
+            long end = Objects.requireNonNull(state.snapshots().higherKey(snapshot)) - 1;
+            if (end >= term.state().horizon() && !Following.hasLost(term.state(), end)) {
+                term.record(new SnapshotsDoubted(snapshot));
+                if (term.scheduler().since(startNanos).compareTo(LONGEST_WORK_ON_HISTORY) > 0) {
+                    retryNanos = term.scheduler().nanoTime() + SHORTEST_PAUSE.toNanos();
+                    return;
+                }
+                expireIfWrong(head, end, depth, true);
+            }
+        }
+        term.record(new SnapshotsDoubted(0));
     }
 
     /** Newest first, since an instant can expire only with all those before it. */
@@ -173,8 +219,11 @@ final class SourceChecks {
         long from = Math.min(historyComparedFrom, state.snapshots().lastKey());
         while (from > term.state().horizon() && term.state().snapshots().lowerKey(from) instanceof Long earlier) {
             if (workOnHistory.compareTo(LONGEST_WORK_ON_HISTORY) > 0) {
-                if (lastTime) {
-                    new Unconfirmed(from - 1, term.state()).expire(term);
+                long through = from - 1;
+                if (ExpiryProof.canLoseOneSnapshot(state)) {
+                    term.record(new SnapshotsDoubted(Math.max(through, doubtedThrough(state))));
+                } else if (lastTime) {
+                    new Unconfirmed(snapshot -> snapshot.instant() <= through, term.state()).expire(term);
                 }
                 break;
             }
@@ -200,21 +249,23 @@ final class SourceChecks {
         Optional<Findings> found = compare(term.state(), head, instant, depth);
         found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
-            new Unconfirmed(instant, term.state()).expire(term);
+            TableState state = term.state();
+            Long wrong = state.snapshots().floorKey(instant);
+            new Unconfirmed(snapshot -> Objects.equals(snapshot.instant(), wrong), state).expire(term);
         }
     }
 
     /** An instant differs from the source, or is in doubt and cannot be compared. */
     static final class Unconfirmed extends ExpiryProof {
-        private Unconfirmed(long instant, TableState state) {
-            super(Objects.requireNonNull(state.snapshots().higherKey(instant)), state);
+        private Unconfirmed(Predicate<Snapshot> wrong, TableState state) {
+            super(snapshotsThat(wrong.negate(), state), state);
         }
     }
 
     private void report(long instant, Findings findings) {
         term.node().metrics().counter(Follower.DIFFERENCES).increment();
         LOG.warn(
-                "Table {} differs from its source at instant {}, which expires with all before it. {}",
+                "Table {} differs from its source at instant {}, which expires. {}",
                 term.state().name(),
                 instant,
                 String.join(". ", findings.problems()));
@@ -231,13 +282,20 @@ final class SourceChecks {
             return comparisonOf(state).compare(head, instant, depth);
         }
         try (Job job = Job.pinned(term, Pin.Kind.READ, Duration.ZERO)) {
-            job.snapshot().checkReadable(instant);
+            if (!Following.isInDoubt(job.snapshot(), instant)
+                    || instant < job.snapshot().horizon()) {
+                job.snapshot().checkReadable(instant);
+            }
             return comparisonOf(job.snapshot()).compare(head, instant, depth);
         }
     }
 
     private SourceComparison comparisonOf(TableState state) {
         return new SourceComparison(term.node(), term.board(), term.lifetime(), state);
+    }
+
+    private static long doubtedThrough(TableState state) {
+        return Objects.requireNonNull(state.following()).doubtedThrough();
     }
 
     private static long recordedIn(TableState state) {

@@ -55,10 +55,10 @@ record LostDeletes(Term term, LossInquiry.Proof lost) {
         }
     }
 
-    /** The ids of the files of the latest instant whose dead rows are not known. */
+    /** The ids of the retained files whose dead rows are not known. */
     Set<Long> harmedFiles(TableState state) {
         List<DeleteLogShard> lostShards = lostShards(state);
-        return state.filesAt(state.instant(), FileQuery.ANY)
+        return state.retainedFiles(FileQuery.ANY)
                 .filter(file -> lostVector(file) || isInAny(lostShards, file))
                 .map(DataFile::id)
                 .collect(Collectors.toSet());

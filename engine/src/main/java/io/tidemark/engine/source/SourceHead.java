@@ -55,9 +55,27 @@ public interface SourceHead {
         return false;
     }
 
+    /** Whether a change of type is none, or a widening. */
+    default boolean keepsValues(Type from, Type to) {
+        return from.equals(to)
+                || (from.nested() && from.getClass() == to.getClass())
+                || (from == Type.Primitive.INT && to == Type.Primitive.LONG)
+                || (from == Type.Primitive.FLOAT && to == Type.Primitive.DOUBLE)
+                || (from instanceof Type.Decimal narrow
+                        && to instanceof Type.Decimal wide
+                        && narrow.scale() == wide.scale()
+                        && narrow.precision() <= wide.precision())
+                || widens(from, to);
+    }
+
     /** The columns that a snapshot was made with. Empty if they are unknown, or those of the last one followed. */
     default Optional<Schema> schemaOf(SourceSnapshot snapshot) {
         return Optional.empty();
+    }
+
+    /** The columns that files may have been written with since that snapshot, also in expired ones. Empty if some are unknown. */
+    default Optional<List<Schema>> schemasSince(SourceSnapshot followed) {
+        return Optional.of(List.of());
     }
 
     /** Whether a field that the table lacks has come back under its id, with another type than in some retained snapshot. */

@@ -24,6 +24,7 @@ class PassingOverTest {
     private static final String FILE = "s3://lake/file.parquet";
 
     private int denials;
+    private boolean awaited = true;
     private final Stopwatch clock = new Stopwatch();
     private final ObjectStore lake = new ForwardingStore(new MemoryStore()) {
         @Override
@@ -32,7 +33,7 @@ class PassingOverTest {
             return super.stat(location);
         }
     };
-    private final PassingOver passing = new PassingOver(lake, clock);
+    private final PassingOver passing = new PassingOver(lake, clock, () -> Duration.ofHours(1), () -> awaited);
 
     @Test
     void oneDenialLeavesNoSnapshotOut() {
@@ -48,6 +49,17 @@ class PassingOverTest {
         assertThat(passing.tryFirst(1, this::ask)).isPresent();
         passing.end();
         assertThatThrownBy(() -> passing.tryFirst(2, this::ask)).hasMessageContaining("denied");
+    }
+
+    @Test
+    void aDenialCostsNoSnapshotWhileNoReadWaits() {
+        denials = Integer.MAX_VALUE;
+        awaited = false;
+        assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
+        clock.sleep(Duration.ofMinutes(59));
+        assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
+        denials = 0;
+        assertThat(passing.tryFirst(1, this::ask)).isEmpty();
     }
 
     @Test
@@ -85,11 +97,14 @@ class PassingOverTest {
 
     @ParameterizedTest
     @MethodSource("faultsOfOthers")
-    void aFaultThatIsNotTheSnapshotsOwnHasToLast(TidemarkException fault) {
+    void aFaultThatIsNotTheSnapshotsOwnHasToOutlastTheRetention(TidemarkException fault) {
+        awaited = fault.code() != ErrorCode.TOO_LARGE;
         lake.put(FILE, new byte[1]);
         Runnable failing = () -> {
             throw fault;
         };
+        assertThatThrownBy(() -> passing.tryFirst(1, failing)).isSameAs(fault);
+        clock.sleep(Duration.ofMinutes(59));
         assertThatThrownBy(() -> passing.tryFirst(1, failing)).isSameAs(fault);
         clock.sleep(Duration.ofMinutes(1));
         assertThat(passing.tryFirst(1, failing)).isPresent();

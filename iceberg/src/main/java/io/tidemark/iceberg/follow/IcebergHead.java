@@ -61,6 +61,15 @@ record IcebergHead(String catalog, TableMetadata metadata, SourceColumns columns
     }
 
     @Override
+    public Optional<List<Schema>> schemasSince(SourceSnapshot followed) {
+        int known = listingOf(followed).path("schema-id").asInt(-1);
+        return Optional.of(metadata.schemas().stream()
+                .filter(later -> later.schemaId() > known)
+                .map(later -> new Schema(SourceColumns.of(later).readable(), List.of()))
+                .toList());
+    }
+
+    @Override
     public Map<String, String> unreadable() {
         return columns.unreadable();
     }

@@ -64,6 +64,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicReference<Runnable> beforeNextCommit = new AtomicReference<>(() -> {});
     private final AtomicLong reportedScans = new AtomicLong();
     private volatile CompletableFuture<?> silence = CompletableFuture.completedFuture(true);
+    private final AtomicReference<Runnable> afterNextLoad = new AtomicReference<>(() -> {});
     private volatile String forbiddenEnding = "?";
     private volatile boolean awayForFollowers;
     private volatile @Nullable String restrictions;
@@ -117,6 +118,11 @@ public final class RestCatalogServer implements AutoCloseable {
 
     public void beforeNextCommit(Runnable rival) {
         beforeNextCommit.set(rival);
+    }
+
+    /** The reply is then out of date when it arrives. */
+    public void afterNextLoadOfAFollower(Runnable change) {
+        afterNextLoad.set(change);
     }
 
     public void setAwayForFollowers(boolean away) {
@@ -232,6 +238,9 @@ public final class RestCatalogServer implements AutoCloseable {
                 case "DELETE" -> Map.of("dropped", catalog.dropTable(id, false));
                 default -> {
                     Object reply = CatalogHandlers.loadTable(catalog, id, modeOf(exchange));
+                    if (exchange.getRequestHeaders().containsKey("X-Follower")) {
+                        afterNextLoad.getAndSet(() -> {}).run();
+                    }
                     if (exchange.getRequestHeaders().containsKey("X-Iceberg-Access-Delegation")) {
                         yield JSON.<ObjectNode>valueToTree(reply).setAll(JSON.<ObjectNode>valueToTree(vended));
                     }

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
 import io.tidemark.core.TidemarkException;
-import io.tidemark.engine.Storage;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.plan.Filter;
 import io.tidemark.engine.plan.Plan;
@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 
 /** Answers the connectors. A table that cannot help is no error, since the engine then simply scans. */
 public record EnginePlans(
-        Storage context, Server server, ImportPolicy allowed, SourceDirectory directory, IndexUse use) {
+        NodeContext context, Server server, ImportPolicy allowed, SourceDirectory directory, IndexUse use) {
     private static final long SEARCH_BYTES = 20 << 20;
 
     public Object indexes(Exchange exchange) {
@@ -73,7 +73,7 @@ public record EnginePlans(
         SourceId source = SourceId.in(request);
         long id = request.integer("snapshot_id", Long.MIN_VALUE)
                 .orElseThrow(() -> ErrorCode.INVALID.error("Missing field 'snapshot_id'"));
-        QueriedSnapshot snapshot = new QueriedSnapshot(server, context.scheduler(), allowed, source, request, id);
+        QueriedSnapshot snapshot = new QueriedSnapshot(server, context, allowed, source, request, id);
         NoHelp why = NoHelp.notFollowed();
         Set<String> tried = new HashSet<>();
         for (Function<SourceId, List<String>> search :

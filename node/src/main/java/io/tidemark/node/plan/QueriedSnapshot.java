@@ -1,6 +1,7 @@
 package io.tidemark.node.plan;
 
-import io.tidemark.core.Scheduler;
+import io.tidemark.delta.DeltaSources;
+import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.iceberg.follow.SourcePaths;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Finds the instant that has exactly the snapshot which an engine reads. */
 record QueriedSnapshot(
-        Server server, Scheduler scheduler, ImportPolicy allowed, SourceId source, Fields request, long id) {
+        Server server, NodeContext node, ImportPolicy allowed, SourceId source, Fields request, long id) {
     private static final long DEFAULT_WAIT_MILLIS = 1000;
 
     record Found(TableState table, long at) {}
@@ -54,14 +55,26 @@ record QueriedSnapshot(
     private boolean isSameCopy(Following following) {
         if (source.delta()) {
             // The notes have the id that a replacement has given it.
-            return following.uuid().equals(source.id())
-                    || following.noted().memory().contains("\"" + source.id() + "\"");
+            return (following.uuid().equals(source.id())
+                            || following.noted().memory().contains("\"" + source.id() + "\""))
+                    && request.optionalText("manifest_list")
+                            .map(commit -> hasCommit(following, commit))
+                            .orElse(true);
         }
         SourceSnapshot latest = Objects.requireNonNull(following.position());
         return request.optionalText("manifest_list")
                 .filter(_ -> latest.id() == id)
                 .map(SourcePaths.manifestListOf(latest)::equals)
                 .orElseGet(() -> SourceId.placeOf(following, allowed).equals(Optional.of(source.place(allowed))));
+    }
+
+    /** One path can name a table here and its copy at the engine's endpoint. */
+    private boolean hasCommit(Following following, String fingerprint) {
+        return Optional.ofNullable(following.position())
+                .filter(latest -> latest.id() == id)
+                .or(() -> node.sources().look(following.source()).find(id))
+                .filter(version -> DeltaSources.fingerprintOf(version).equals(fingerprint))
+                .isPresent();
     }
 
     private Optional<Long> instantIn(TableState table) {
@@ -81,10 +94,10 @@ record QueriedSnapshot(
     private TableState caughtUp(TableState table) {
         long millis = Math.min(request.integer("wait_ms", 0).orElse(DEFAULT_WAIT_MILLIS), Follower.PATIENCE.toMillis());
         CompletableFuture<?> catchUp = server.source(table).beginCatchUp();
-        if (!scheduler.awaitDone(catchUp, Duration.ofMillis(millis))) {
+        if (!node.scheduler().awaitDone(catchUp, Duration.ofMillis(millis))) {
             throw unknown("is not indexed yet");
         }
-        scheduler.await(catchUp);
+        node.scheduler().await(catchUp);
         return server.reader(table).source().fresh();
     }
 

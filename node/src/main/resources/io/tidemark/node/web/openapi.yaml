@@ -123,7 +123,7 @@ paths:
               properties:
                 source: {$ref: "#/components/schemas/SourceId"}
                 snapshot_id: {type: integer, format: int64}
-                manifest_list: {type: [string, "null"], description: That of an Iceberg snapshot}
+                manifest_list: {type: [string, "null"], description: "That of an Iceberg snapshot. For Delta, SIZE:CRC32C of the version's commit file, in decimals."}
                 name_mapping: {type: [string, "null"], description: "Iceberg's property, or empty text for none. It spares a look at the catalog."}
                 maps_loosely: {type: boolean, description: "The engine rounds nanoseconds, and ignores the case of names in files with no field ids. It gets no value that this could change. Indexes cut nanoseconds off, so its filter must also admit the microsecond before a time."}
                 filter: {$ref: "#/components/schemas/PlanFilter"}

@@ -127,7 +127,22 @@ final class Auditor implements TableSource {
 
     @Override
     public TableState fresh() {
-        return state;
+        // Snapshots in doubt may be served again, so they are audited meanwhile too.
+        return state.following() instanceof Following following && following.doubtedThrough() > 0
+                ? new TableState(
+                        state.header(),
+                        state.instant(),
+                        state.horizon(),
+                        state.leader(),
+                        state.files(),
+                        state.tail(),
+                        state.indexes(),
+                        state.pins(),
+                        state.ledger(),
+                        state.history(),
+                        state.snapshots(),
+                        following.withDoubtedThrough(0))
+                : state;
     }
 
     @Override

@@ -81,9 +81,19 @@ final class FollowMutations {
                     new Edit("SourceChecks", "mend.accept(latest);", "")),
             new Mutation(
                     "follow-wrong-history",
-                    "The instants before a mending expire",
-                    "Go on serving them",
-                    new Edit("Mirror", "entries, changed); expireEarlierSnapshots();", "entries, changed);")),
+                    "An instant that differs from the source expires",
+                    "Go on serving it",
+                    new Edit(
+                            "SourceChecks", "snapshotsThat(wrong.negate(), state)", "snapshotsThat(_ -> true, state)")),
+            new Mutation(
+                            "follow-doubted-history",
+                            "The snapshots before a mending are not read until each has been compared",
+                            "Read them meanwhile",
+                            new Edit("TableState", "Following.isInDoubt(this, at)", "false"))
+                    .after(new Edit(
+                            "SourceChecks",
+                            "mend.accept(latest);",
+                            "mend.accept(latest); term.scheduler().sleep(Duration.ofSeconds(10));")),
             new Mutation(
                     "follow-own-rows",
                     "Deletes apply only where the source's rule says, so equality deletes spare the rows of their own commit",

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** An analyst who knows the source: reads of its latest snapshot must be fresh, and those by id must be of that one. */
 final class SourceReads {
@@ -206,11 +207,26 @@ final class SourceReads {
             boolean mended = now.snapshots().lastKey() > wrong;
             Violation.unless(
                     !mended
-                            || now.horizon() > wrong
+                            || refusalOf(now, wrong) != null
                             || Objects.requireNonNull(now.following()).comparedAt() == 0,
                     () -> "An instant that differs from the source is still served");
-            return now.header().dropped() || (mended && now.horizon() > wrong) ? List.of() : List.of("wrong");
+            return now.header().dropped()
+                            || (mended
+                                    && refusalOf(now, wrong) == ErrorCode.EXPIRED
+                                    && Objects.requireNonNull(now.following()).doubtedThrough() == 0)
+                    ? List.of()
+                    : List.of("wrong");
         });
+    }
+
+    /** Of a read at the last instant of a snapshot that has a successor. */
+    private static @Nullable ErrorCode refusalOf(TableState state, long snapshot) {
+        try {
+            state.checkReadable(Objects.requireNonNull(state.snapshots().higherKey(snapshot)) - 1);
+            return null;
+        } catch (TidemarkException e) {
+            return e.code();
+        }
     }
 
     /** After a rollback the table can hold the current snapshot and yet have turns to follow, from a look that came earlier. */

@@ -46,6 +46,7 @@ import io.tidemark.timeline.state.TableState;
     @JsonSubTypes.Type(value = SourceNoted.class, name = "source-noted"),
     @JsonSubTypes.Type(value = PathsSpelled.class, name = "paths-spelled"),
     @JsonSubTypes.Type(value = SnapshotsLost.class, name = "snapshots-lost"),
+    @JsonSubTypes.Type(value = SnapshotsDoubted.class, name = "snapshots-doubted"),
     @JsonSubTypes.Type(value = SourceCompared.class, name = "source-compared"),
     @JsonSubTypes.Type(value = SchemaFollowed.class, name = "schema-followed"),
     @JsonSubTypes.Type(value = SnapshotsFollowed.class, name = "snapshots-followed"),

@@ -24,6 +24,7 @@ import org.pcollections.TreePMap;
  * @param reusedNames the columns whose name, or that of a field in them, meant another one in some snapshots
  * @param unappliedKey while the table has its first files and not yet their deletes, the ids of the equality deletes' columns
  * @param lost in order, the instants of the snapshots that have expired while an earlier one is still whole
+ * @param doubtedThrough the earlier snapshots up to this instant may differ from the source, and have yet to be compared
  */
 public record Following(
         SourceName source,
@@ -36,7 +37,8 @@ public record Following(
         @Since(4) @Nullable Map<String, Reuse> reusedNames,
         @Since(4) @Nullable Notes notes,
         @Since(4) @Nullable List<Integer> unappliedKey,
-        @Since(5) @Nullable List<Long> lost) {
+        @Since(5) @Nullable List<Long> lost,
+        @Since(5) long doubtedThrough) {
     /** In a {@link Reuse}, until the table has caught up and the instant is known. */
     public static final long PENDING = Long.MAX_VALUE;
 
@@ -73,7 +75,7 @@ public record Following(
     }
 
     public Following(SourceName source, String uuid) {
-        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null, null, null);
+        this(source, uuid, null, TreePMap.empty(), null, false, 0, null, null, null, null, 0);
     }
 
     public void checkSameSource(String foundUuid) {
@@ -103,12 +105,24 @@ public record Following(
                 reusedNames,
                 changed,
                 unappliedKey,
-                lost);
+                lost,
+                doubtedThrough);
     }
 
     public Following withUnappliedKey(@Nullable List<Integer> key) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, comparedAt, reusedNames, notes, key, lost);
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                key,
+                lost,
+                doubtedThrough);
     }
 
     public Following withLost(List<Long> instants) {
@@ -123,7 +137,33 @@ public record Following(
                 reusedNames,
                 notes,
                 unappliedKey,
-                instants);
+                instants,
+                doubtedThrough);
+    }
+
+    public Following withDoubtedThrough(long instant) {
+        return new Following(
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost,
+                instant);
+    }
+
+    /** The latest snapshot never is, since reads wait for its mending. */
+    public static boolean isInDoubt(TableState state, long instant) {
+        return state.following() instanceof Following following
+                && following.doubtedThrough > 0
+                && instant < state.snapshots().lastKey()
+                && state.snapshots().floorKey(instant) instanceof Long snapshot
+                && snapshot <= following.doubtedThrough;
     }
 
     /** Whether an instant has expired with its snapshot, though the horizon has not passed it. */
@@ -151,12 +191,24 @@ public record Following(
                 reusedNames,
                 notes,
                 unappliedKey,
-                lost);
+                lost,
+                doubtedThrough);
     }
 
     public Following at(SourceSnapshot reached, TreePMap<Long, Provenance> live) {
         return new Following(
-                source, uuid, reached, live, problem, spelled, comparedAt, reusedNames, notes, unappliedKey, lost);
+                source,
+                uuid,
+                reached,
+                live,
+                problem,
+                spelled,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost,
+                doubtedThrough);
     }
 
     public Following withSpellings(Map<Long, Long> spellings, TableState state) {
@@ -167,7 +219,18 @@ public record Following(
                     Objects.requireNonNull(state.provenanceOf(file.getKey())).withSpelling(file.getValue()));
         }
         return new Following(
-                source, uuid, position, all, problem, true, comparedAt, reusedNames, notes, unappliedKey, lost);
+                source,
+                uuid,
+                position,
+                all,
+                problem,
+                true,
+                comparedAt,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost,
+                doubtedThrough);
     }
 
     /** Lets go of the provenances in a range of ids that a page now has. */
@@ -187,17 +250,40 @@ public record Following(
                 reusedNames,
                 notes,
                 unappliedKey,
-                lost);
+                lost,
+                doubtedThrough);
     }
 
     public Following withComparedAt(long instant) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, instant, reusedNames, notes, unappliedKey, lost);
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                instant,
+                reusedNames,
+                notes,
+                unappliedKey,
+                lost,
+                doubtedThrough);
     }
 
     public Following withReusedNames(Map<String, Reuse> names) {
         return new Following(
-                source, uuid, position, provenances, problem, spelled, comparedAt, names, notes, unappliedKey, lost);
+                source,
+                uuid,
+                position,
+                provenances,
+                problem,
+                spelled,
+                comparedAt,
+                names,
+                notes,
+                unappliedKey,
+                lost,
+                doubtedThrough);
     }
 
     public @Nullable Reuse reuseOf(Column column) {

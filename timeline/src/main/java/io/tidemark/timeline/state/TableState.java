@@ -297,7 +297,11 @@ public record TableState(
         }
         if (Following.hasLost(this, at)) {
             throw ErrorCode.EXPIRED.error("Instant " + at + " has expired: the source of table '" + name()
-                    + "' no longer has all of that snapshot");
+                    + "' no longer has all of that snapshot as it was followed");
+        }
+        if (Following.isInDoubt(this, at)) {
+            throw ErrorCode.UNAVAILABLE.error("Table '" + name()
+                    + "' has differed from its source, and has yet to compare the snapshot of instant " + at);
         }
         if (Following.lacksDeletes(this)) {
             throw ErrorCode.UNAVAILABLE.error("Table '" + name() + "' is still taking in its source's deletes");

@@ -340,6 +340,7 @@ public final class SourceView {
         TableState state = table.fresh();
         return state.snapshots().descendingMap().values().stream()
                 .filter(wanted)
+                .filter(snapshot -> !Following.hasLost(state, snapshot.instant()))
                 .findFirst()
                 .map(snapshot ->
                         Objects.requireNonNullElse(state.snapshots().higherKey(snapshot.instant()), state.instant() + 1)
