@@ -11,9 +11,10 @@ The same run lost 13 commits with the log store swapped, and 11 with a cluster's
 - A reader of the log looks for it beside the boundary. It would else believe the slot that the sequencer had left there, or take the empty log for one that has ended.
 - `ClaimedBucket` lets any other write of a table, a checkpoint or the catalog succeed only between two sightings of the claim. That covers what a sequencer writes itself, such as receipts and moved keys.
 - A main store beside a log store now doubts that an object is missing, as data stores do.
+- A test of this fix (`b2/01`) got an empty list of tables, and 404 for existing ones. So every bucket now has that doubt about the names in the catalog, and about files.
 
 **Left.** A commit's looks run beside its other requests, to keep its two round trips. A swap that falls in the milliseconds between them still passes. A store that restarts with a blank disk takes longer than that.
 
-**Cost.** On S3, one more `HEAD` for each slot and for each reading of the log, with no more round trips. Each of the other writes takes one or two more in turn, those of a build's workers too. A commit with parts in a main store beside a log store takes one more. Folders pay nothing.
+**Cost.** On S3, one more `HEAD` for each slot and for each reading of the log, with no more round trips. Each of the other writes takes one or two more in turn, those of a build's workers too. A commit with parts in a main store beside a log store takes one more. A name that does not exist takes two more for each look. Folders pay nothing.
 
 **Tests.** `BlankStoreTest`. `SeveralStoresTest` now counts the looks at the log's store apart from the others.

@@ -2,7 +2,7 @@
 
 [The fix of `caveats/37`](cleanup-trusted-a-rotten-vector.md) left this, and a story with a restart reproduced it. Both copies of a new vector or shard of the delete log rotted. The sequencer could write them again only from its memory, so only within its term, and only up to 4 MiB. A larger one was not even read before its record. The predecessor stayed in the store, but nothing could use it.
 
-**Fix.** The sequencer reads a new record of deletes back whatever its size, and then writes a spare copy to the store. No state names the spare, so cleanup deletes it with the predecessors, once it has read the successor. If that cannot be read, cleanup or `repair` writes both copies from the spare. Servers no longer hold 4 MiB for each table.
+**Fix.** The sequencer reads a new record of deletes back whatever its size, and then writes a spare copy to the store. No state names the spare, so cleanup deletes it with the predecessors, once it has read the successor. If that cannot be read, cleanup or `repair` writes both copies from the spare, even if it was asked to give them up. Servers no longer hold 4 MiB for each table.
 
 Rebuilding from the predecessor would not do, since a deletion by condition records its newest deletes only in the new vector.
 

@@ -374,6 +374,7 @@ class LostDeletesTest {
     private static void deleteWithItsTwin(Path object) throws IOException {
         Files.deleteIfExists(object);
         Files.deleteIfExists(Path.of(Twins.of(object.toString())));
+        Files.deleteIfExists(Path.of(object.toString().replaceFirst("\\w+$", "spare")));
     }
 
     private Path newest(String ending) {

@@ -5,8 +5,12 @@ import io.tidemark.store.health.WatchedStore;
 import io.tidemark.store.wrapper.ForwardingStore;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An address may lead to an empty bucket for a while, and what went there is missing once the right one is back. So a write
@@ -16,6 +20,9 @@ final class ClaimedBucket extends ForwardingStore {
     /** A commit looks for the claims of its parts and its slot beside its other requests. */
     private static final Pattern GUARDED =
             Pattern.compile("tables/[^/]+/(?!uploads/)|log/[^/]+/(checkpoints|pages|boundaries)/|catalog/");
+
+    /** The store of the logs is asked for absent objects all the time, but these answer requests. */
+    private static final Pattern DOUBTED = Pattern.compile("catalog/([^@]|@tables/|@namespaces/|@older/)");
 
     private static final Duration SIGHTING_LASTS = Duration.ofMillis(500);
 
@@ -78,6 +85,33 @@ final class ClaimedBucket extends ForwardingStore {
                 look(location);
             }
         };
+    }
+
+    @Override
+    public byte[] get(String location) {
+        return doubtingAbsence(location, () -> inner.get(location));
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return doubtingAbsence(location, () -> inner.stat(location));
+    }
+
+    @Override
+    public List<ObjectInfo> list(String folder, int limit) {
+        return doubtingAbsence(folder, () -> inner.list(folder, limit));
+    }
+
+    @Override
+    public void read(Slice slice, @Nullable String etag, byte[] target, int targetOffset) {
+        WatchedStore.doubtingAbsence(inner, () -> {
+            inner.read(slice, etag, target, targetOffset);
+            return true;
+        });
+    }
+
+    private <T> T doubtingAbsence(String location, Supplier<T> read) {
+        return DOUBTED.matcher(location).lookingAt() ? WatchedStore.doubtingAbsence(inner, read) : read.get();
     }
 
     private void before(String location) {

@@ -73,8 +73,9 @@ public record LivenessRepair(Term term) {
 
     void giveUp(Set<String> objects, LossInquiry.Proof proof) {
         Following.refuseWrite(term.state());
-        Set<String> lost = stillNeeded(
-                objects.stream().filter(proof::covers).filter(location -> !new LostKeys(term).remake(location)));
+        Set<String> lost = stillNeeded(objects.stream()
+                .filter(proof::covers)
+                .filter(location -> !restore(term.state(), location) && !new LostKeys(term).remake(location)));
         if (lost.isEmpty()) {
             return;
         }

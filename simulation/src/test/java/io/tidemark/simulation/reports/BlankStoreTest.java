@@ -12,6 +12,7 @@ import io.tidemark.simulation.model.Write;
 import io.tidemark.store.ClusterStore;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.Slice;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
 import io.tidemark.store.health.WatchedStore;
@@ -93,6 +94,20 @@ class BlankStoreTest {
                     () -> store.upload(location).finish())) {
                 bucket.put(WatchedStore.CLAIM, new byte[1]);
                 assertThatThrownBy(write::run).hasMessageContaining("wrong disk");
+            }
+        }
+    }
+
+    @Test
+    void itDoesNotPassForACatalogWithNoTables() {
+        try (ClusterStore store =
+                Stores.joined(StoreConfig.of(FurtherStores.MAIN), _ -> new MemoryStore(), new SystemScheduler())) {
+            for (Runnable read : List.<Runnable>of(
+                    () -> store.list("catalog/t/", 1),
+                    () -> store.stat("catalog/t/0"),
+                    () -> store.get("catalog/t/0"),
+                    () -> store.read(new Slice("tables/t/uploads/a", 0, 1)))) {
+                assertThatThrownBy(read::run).hasMessageContaining("wrong disk");
             }
         }
     }

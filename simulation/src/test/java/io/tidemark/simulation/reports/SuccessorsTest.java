@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,20 @@ class SuccessorsTest {
             story.client.execute(new Repair(List.of(), false, false));
 
             restartAll(story);
+            assertThat(story.equalTo("id", 1)).isEmpty();
+        });
+    }
+
+    @Test
+    void alsoByOneThatWouldGiveItUp() {
+        before(Step.SETTLING, (story, _) -> {
+            Step.SETTLING.take(story);
+            List<String> copies = copiesOfOutputs(Step.SETTLING, story).toList();
+            copies.forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
+            restartAll(story);
+
+            story.client.execute(new Repair(copies.subList(0, 1), false, false));
+
             assertThat(story.equalTo("id", 1)).isEmpty();
         });
     }

@@ -248,20 +248,20 @@ public final class WatchedStore extends ForwardingStore {
 
     /** A store that has come up with the wrong disk lacks every object. It may get the right one between two requests. */
     private <T> Supplier<T> doubtingAbsence(Supplier<T> read) {
-        return !doubtsAbsence
-                ? read
-                : () -> {
-                    try {
-                        T found = read.get();
-                        if (!Optional.empty().equals(found) && !List.of().equals(found)) {
-                            return found;
-                        }
-                    } catch (MissingObjectException doubted) {
-                        // The second read throws it again.
-                    }
-                    requireClaim(inner);
-                    return read.get();
-                };
+        return !doubtsAbsence ? read : () -> doubtingAbsence(inner, read);
+    }
+
+    public static <T> T doubtingAbsence(ObjectStore store, Supplier<T> read) {
+        try {
+            T found = read.get();
+            if (!Optional.empty().equals(found) && !List.of().equals(found)) {
+                return found;
+            }
+        } catch (MissingObjectException doubted) {
+            // The second read throws it again.
+        }
+        requireClaim(store);
+        return read.get();
     }
 
     public static ObjectInfo requireClaim(ObjectStore store) {
