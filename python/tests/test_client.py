@@ -190,6 +190,15 @@ class ClientTest(unittest.TestCase):
         with self.raises("invalid"):
             self.build("id").count(equals(b"\xd7m\xf8"))
 
+    def test_a_nan_stands_for_no_text(self):
+        self.create(code="string", kg="double", id="long")
+        self.write([{"code": "nan", "kg": "NaN", "id": 1}, {"code": "-inf", "kg": "-Infinity", "id": 2}])
+        by_code, by_kg = self.build("code"), self.build("kg")
+        for row, value in enumerate([float("nan"), float("-inf")], 1):
+            self.assertEqual(ids(by_kg.batches(equals(value))), [row])
+            with self.raises("invalid"):
+                by_code.count(equals(value))
+
     def test_a_stream_goes_on_at_its_own_instant(self):
         self.numbers(3000, width=1000)
         reader = self.through(cut(1_500_000), cut(2_500_000)).index("id").batches(between())

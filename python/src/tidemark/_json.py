@@ -14,7 +14,7 @@ def to_json(value: object) -> object:
         case None | str() | int():
             return value
         case float():
-            return value if math.isfinite(value) else str(value)
+            return value if math.isfinite(value) else {"number": str(value)}
         case Decimal():
             return format(value, "f")
         case UUID():

@@ -1,5 +1,7 @@
 package io.tidemark.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,8 +61,13 @@ class UnclearInputTest {
         try (Site first = Site.idle(folder)) {
             url = first.url();
             first.shell.ok("table create earlier id:long postcode:string status:string --key id");
+first.shell.ok("table create source id:long account:long");
+first.shell.ok("write source - --format csv", "id,account\n7,7\n");
+Path file = Files.createDirectories(first.lake.resolve("old/depot=LHR")).resolve("a.parquet");
+first.shell.ok("scan source -o " + file);
+first.shell.ok("import earlier_import " + file + " --key id");
         }
-        removeNotesOf("earlier", url);
+        removeNotesOf("earlier", url); removeNotesOf("earlier_import", url);
         site = Site.idle(folder);
         shell = site.shell;
     }
@@ -82,7 +89,7 @@ class UnclearInputTest {
                         ownUrl,
                         new ImportPolicy(List.of(), List.of()))) {
             server.start();
-            List<String> notes = List.of(HeaderNote.EXPECTED_COLUMNS.name(), HeaderNote.GUESSED_COLUMNS.name());
+            List<String> notes = List.of(HeaderNote.EXPECTED_COLUMNS.name(), HeaderNote.GUESSED_COLUMNS.name(), HeaderNote.PASSED_LEVELS.name());
             server.execute(table, new AlterTable(new TableAltered(null, Map.of(), notes)));
         }
     }
@@ -161,7 +168,7 @@ class UnclearInputTest {
         save("bare", "id:long", "{\"id\": 1}");
         shell.ok("import days lake/days --key id");
         assertThat(upload("days", PARQUET, "lake/bare.parquet")).contains("[status]");
-        assertThat(upload("days", PARQUET, file.toString())).contains("[day]");
+        assertThatThrownBy(() -> write("days", PARQUET, file.toString())).hasMessageContaining("[day]");
         save("next", "id:long status:string", "{\"id\": 2, \"status\": \"sent\"}");
         assertThat(upload("days", PARQUET, "lake/next.parquet")).contains("\"part\"");
         shell.ok("table input days --missing-columns refuse");
@@ -178,12 +185,12 @@ class UnclearInputTest {
         }
         shell.save("wiping.jsonl", "{\"id\": 1, \"leg\": 0, \"status\": \"lost\"}");
         shell.save("sparse.jsonl", "{\"id\": 2, \"leg\": 0, \"status\": \"lost\"} {\"id\": 0, \"leg\": 1}");
-        assertThat(upload(table, JSON_LINES, "wiping.jsonl")).contains("[postcode]", "missing-columns=null");
-        assertThat(upload(table, JSON_LINES, "sparse.jsonl")).contains("\"part\"");
-        assertThat(upload(table, JSON_LINES + "; missing-columns=null", "wiping.jsonl"))
-                .contains("\"part\"");
-        shell.ok("table input " + table + " --missing-columns null");
-        assertThat(upload(table, JSON_LINES, "wiping.jsonl")).contains("\"part\"");
+        assertThatThrownBy(() -> write(table, JSON_LINES, "wiping.jsonl")).hasMessageContainingAll("[postcode]", "missing-columns=null");
+write(table, JSON_LINES, "sparse.jsonl");
+write(table, JSON_LINES + "; missing-columns=null", "wiping.jsonl");
+shell.ok("write " + table + " - --format csv", "id,leg,postcode,status\n1,0,SW1,sent\n");
+shell.ok("table input " + table + " --missing-columns null");
+write(table, JSON_LINES, "wiping.jsonl");
     }
 
     @Test
@@ -196,8 +203,8 @@ class UnclearInputTest {
         assertThat(upload("earlier", "text/csv", "padded.csv")).contains("007", "--declare id");
         shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status]");
         shell.fails(ExitCode.INVALID, "import earlier lake/first.parquet", "[status]");
-        assertThat(upload("earlier", "text/csv", "first.csv")).contains("[status]");
-        assertThat(upload("earlier", PARQUET, "lake/first.parquet")).contains("[status]");
+        assertThatThrownBy(() -> write("earlier", "text/csv", "first.csv")).hasMessageContaining("[status]");
+        assertThatThrownBy(() -> write("earlier", PARQUET, "lake/first.parquet")).hasMessageContaining("[status]");
         assertThatThrownBy(() -> commitFile("earlier", "first.parquet")).hasMessageContaining("[status]");
         shell.ok("write earlier - --format csv", "id,postcode\n8,N1\n");
 
@@ -631,6 +638,75 @@ class UnclearInputTest {
         shell.fails(ExitCode.INVALID, "write floats floats.csv", "--declare id");
     }
 
+    @Test
+    void anImportOfAnEarlierReleaseIsGuardedAsANewOneIs() throws Exception {
+        shell.save("account.csv", "id,account\n8,007\n");
+        shell.ok("table input earlier_import --declare id");
+        shell.fails(ExitCode.INVALID, "write earlier_import account.csv", "--declare account");
+        assertThat(upload("earlier_import", "text/csv", "account.csv")).contains("--declare account");
+        shell.ok("table input earlier_import --declare account");
+        shell.ok("write earlier_import account.csv");
+        save("old/depot=MAN/a", "id:long account:long", "{\"id\": 9}");
+        shell.fails(ExitCode.INVALID, "import earlier_import lake/old/depot=MAN", "another 'depot'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"import %s", "write %s --direct", "write %s --no-direct"})
+    void nanosecondsDoNotMixWithCoarserNumbersInADeclaredColumn(String route) throws IOException {
+        String name = "epoch" + scratchTables++;
+        Path millis = save(name + "/millis", "at:long", "{\"at\": 1798761600000}");
+        Path nanos = save(name + "/nanos", "at:long", "{\"at\": 1798761600000000000}");
+        Path times = millis.resolveSibling("times.parquet");
+        try (InputStream bytes = Objects.requireNonNull(getClass().getResourceAsStream("at-int96.parquet"))) {
+            Files.copy(bytes, times);
+        }
+        for (List<Path> files : List.of(List.of(millis, times), List.of(times, millis))) {
+            String table = "epoch" + scratchTables++;
+            String command = route.formatted(table) + " ";
+            shell.ok("table create " + table + " at:long");
+            shell.fails(ExitCode.INVALID, command + files.getFirst() + " " + files.getLast(), "coarser unit");
+            shell.ok(command + files.getFirst());
+            shell.fails(ExitCode.INVALID, command + files.getLast(), "coarser unit");
+            shell.ok(command + nanos);
+        }
+    }
+
+    @Test
+    void aGuardedHeaderNamesItsColumnWithNoApostrophe() throws Exception {
+        shell.save("own.csv", "id,\"'@at\"\n1,x\n2,y\n");
+        shell.ok("table create manual --from own.csv --guarded-text --key id");
+        shell.ok("write manual own.csv --guarded-text");
+        assertThat(shell.rows("scan manual --columns=id,@at")).containsExactly("1,x", "2,y");
+    }
+
+    @Test
+    void aWholeNumberMayEndInAZeroFractionEverywhere() {
+        shell.ok("table create whole id:long --key id");
+        shell.ok("write whole - --format csv", "id\n1.0\n2\n");
+        shell.ok("index create whole id");
+        assertThat(shell.rows("lookup whole id 1.0")).containsExactly("1");
+        shell.ok("delete whole --key 2.0");
+        assertThat(shell.rows("scan whole")).containsExactly("1");
+    }
+
+    @Test
+    void noOptionOfAnUploadIsIgnored() throws Exception {
+        shell.ok("table create options id:long");
+        shell.save("options.csv", "id\n1\n");
+        for (String option : List.of("quoted_empty=null", "missing_columns=refuse", "header=absent", "raw-text=yes")) {
+            assertThat(upload("options", "text/csv; " + option, "options.csv")).contains("Invalid", option);
+        }
+        assertThat(upload("options", "text/csv;charset=UTF-8; header=present", "options.csv")).contains("\"part\"");
+    }
+
+    @Test
+    void aByteOfAnotherCharsetIsFoundByItsLine() throws IOException {
+        shell.ok("table create latin id:long town:string");
+        Files.writeString(folder.resolve("latin.csv"), "id,town\n1,York\n2,Köln\n", StandardCharsets.ISO_8859_1);
+        shell.fails(ExitCode.INVALID, "write latin latin.csv", "line 3", "Field 2", "windows-1252");
+        shell.ok("write latin - --format csv", "id,town\n1,👍🏿\n");
+    }
+
     private static Path save(String name, String columns, String rows) throws IOException {
         String table = "scratch" + scratchTables++;
         Path file = site.lake.resolve(name + ".parquet");
@@ -657,7 +733,12 @@ class UnclearInputTest {
                         List.of(site.lake.resolve(file).toUri().toString())));
     }
 
-    private static String upload(String table, String type, String file) throws IOException, InterruptedException {
+    private static void write(String table, String type, String file) throws IOException, InterruptedException {
+String part = new ObjectMapper().readTree(upload(table, type, file)).path("part").asText();
+site.client.table(table).commit("r" + scratchTables++, List.of(part)).instantOrThrow();
+}
+
+private static String upload(String table, String type, String file) throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
                             HttpRequest.newBuilder(URI.create(site.url() + "/v1/tables/" + table + "/parts"))

@@ -125,10 +125,10 @@ class WipedValuesTest {
         String table = create("id:long code:string");
         assertThatThrownBy(() -> commit(table, upload(table, WHOLE), upload(table, SPARSE), upload(table, SPARSE)))
                 .hasMessageContaining("[code]");
-        assertThatThrownBy(() -> upload(table, WHOLE + SPARSE)).hasMessageContaining("[code]");
+        assertThatThrownBy(() -> commit(table, upload(table, WHOLE + SPARSE))).hasMessageContaining("[code]");
         String afterDelete = upload(table, SPARSE);
         commit(table, upload(table, WHOLE), upload(table, SPARSE), upload(table, WHOLE));
-        assertThatThrownBy(() -> upload(table, SPARSE + WHOLE.replace('1', '2')))
+        assertThatThrownBy(() -> commit(table, upload(table, SPARSE + WHOLE.replace('1', '2'))))
                 .hasMessageContaining("[code]");
 
         commit(
@@ -137,6 +137,14 @@ class WipedValuesTest {
                 afterDelete);
         assertThat(shell.rows("scan " + table)).containsExactly("1,");
         commit(table, upload(table, SPARSE));
+    }
+
+    @Test
+    void aCommitMayDeleteAKeyAndWriteItAgainWithFewerFields() throws IOException {
+        String table = create("id:long code:string");
+        commit(table, upload(table, WHOLE));
+        commit(table, site.client.table(table).writer().prepareDeletes(List.<Object[]>of(new Object[] {1L})), upload(table, SPARSE));
+        assertThat(shell.rows("scan " + table)).containsExactly("1,");
     }
 
     @Test
@@ -172,7 +180,7 @@ class WipedValuesTest {
         for (String file : List.of("sparse.jsonl", "mixed.jsonl")) {
             shell.fails(ExitCode.INVALID, "write " + table + " " + file + " --missing-columns refuse", "[code]");
             assertThatThrownBy(
-                            () -> upload(table, "application/x-ndjson; missing-columns=refuse", folder.resolve(file)))
+                            () -> commit(table, upload(table, "application/x-ndjson; missing-columns=refuse", folder.resolve(file))))
                     .hasMessageContaining("[code]");
         }
         shell.ok("write " + table + " sparse.jsonl");
@@ -206,7 +214,7 @@ class WipedValuesTest {
     void anEmptyListIsAValueAndOneElementMayLackAField() throws IOException {
         String table = create("id:long to:list<struct<code:string,town:string>>");
         commit(table, upload(table, "{\"id\": 1, \"to\": []}"));
-        assertThatThrownBy(() -> upload(table, SPARSE)).hasMessageContaining("[to]");
+        assertThatThrownBy(() -> commit(table, upload(table, SPARSE))).hasMessageContaining("[to]");
         String uneven = "{\"id\": 1, \"to\": [{\"code\": \"N1\"}, {\"town\": \"York\"}]}";
         commit(table, upload(table, uneven));
         commit(table, upload(table, uneven));
@@ -238,9 +246,9 @@ class WipedValuesTest {
         UnaryOperator<String> row = value -> ("{id:1,to:" + value + "}\n").replaceAll("(\\w+):", "\"$1\":");
         String early = upload(table, row.apply(after));
         List<ThrowingCallable> writes = List.of(
-                () -> upload(table, row.apply(before) + row.apply(after)),
+                () -> commit(table, upload(table, row.apply(before) + row.apply(after))),
                 () -> commit(table, early),
-                () -> upload(table, row.apply(after).repeat(2)),
+                () -> commit(table, upload(table, row.apply(after).repeat(2))),
                 () -> {
                     shell.ok("index create " + table + " id");
                     shell.save("uneven.jsonl", row.apply(after));

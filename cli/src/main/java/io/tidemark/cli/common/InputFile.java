@@ -60,7 +60,7 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
         InputStream input = open();
         try {
             return liveNames(() -> switch (type) {
-                case CSV -> ColumnGuesser.ofCsv(input, csv.charset(), key);
+                case CSV -> ColumnGuesser.ofCsv(input, csv, key);
                 case JSON, JSON_LINES -> ColumnGuesser.ofJsonLines(input, csv.charset(), key);
                 case ARROW -> throw MediaType.arrowAsInput();
                 case PARQUET ->

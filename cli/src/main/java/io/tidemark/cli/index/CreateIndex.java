@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
         description = "Build an index while writers go on. Ctrl-C stops only the watching, not the build.",
         footer = {
             "  tidemark index create parcels postcode",
-            "  tidemark index create parcels postcode --include status,event_time",
+            "  tidemark index create parcels postcode --name covering --include status,event_time",
             "  tidemark index create parcels depot,day --name by_depot --detach",
             "  tidemark index create parcels id --max-rows-per-second 100000"
         })

@@ -1,5 +1,6 @@
 package io.tidemark.cli.write;
 
+import io.tidemark.engine.columns.DurationUnits;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
@@ -84,8 +85,8 @@ abstract class UploadingCommand extends CommittingCommand {
     /** A sequencer of an earlier release takes no units from the parts, so they must be recorded now. */
     private static void holdToUnits(TidemarkClient client, Table table, Map<String, String> units) {
         String path = "/v1/tables/" + table.name();
-        boolean atCommit = client.get(path).path("feature_level").asInt() >= PropertyChanges.FEATURE_LEVEL;
-        client.post(path + "/durations", atCommit ? Map.of("units", units, "in_parts", true) : Map.of("units", units));
+        int level = client.get(path).path("feature_level").asInt();
+        client.post(path + "/durations", level >= PropertyChanges.FEATURE_LEVEL ? Map.of("units", units, "in_parts", true) : Map.of("units", DurationUnits.atLevel(level, units)));
     }
 
     /** A sequencer of an earlier release does not look at what a part leaves out. */

@@ -1,5 +1,6 @@
 package io.tidemark.engine.columns;
 
+import io.tidemark.timeline.change.PropertyChanges;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
@@ -21,7 +22,7 @@ public final class DurationUnits {
     public static final String PREFIX = "tidemark.duration-unit.";
 
     private static final List<String> UNITS =
-            List.of("seconds", "milliseconds", "microseconds", "nanoseconds", "months");
+            List.of("seconds", "milliseconds", "microseconds", "nanoseconds", "months", RowInput.EPOCH_NANOSECONDS);
     private static final Pattern PERIOD_OF_PANDAS = Pattern.compile("period\\[[\\w-]{1,32}]");
 
     private final Set<String> wideFields;
@@ -43,6 +44,13 @@ public final class DurationUnits {
         this.wideFields = TimesOfDay.possibleFields(schema.columns());
         this.properties = properties;
         this.earlier = earlier;
+    }
+
+    /** Earlier releases have no unit for timestamps. */
+    public static Map<String, String> atLevel(int level, Map<String, String> units) {
+        Map<String, String> known = new TreeMap<>(units);
+        known.values().removeIf(unit -> level < PropertyChanges.FEATURE_LEVEL && unit.equals(RowInput.EPOCH_NANOSECONDS));
+        return known;
     }
 
     /** Throws {@code invalid} unless the table could hold numbers in this field. */

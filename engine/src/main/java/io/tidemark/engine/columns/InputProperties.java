@@ -1,5 +1,8 @@
 package io.tidemark.engine.columns;
 
+import org.pcollections.TreePMap;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.format.schema.Types;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
@@ -16,11 +19,14 @@ import java.util.stream.Stream;
 
 /** Keeps a table's {@link InputRules} in its header. */
 public final class InputProperties {
+    /** No column has this id. Among those of the guessed ones, it says that the numbers of Parquet files were counted too. */
+    private static final String COMPLETE = "0";
+
     private InputProperties() {}
 
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
-        Stream<Column> guessed = table.following() == null ? unconfirmed(table.header()).stream() : Stream.empty();
+        Stream<Column> guessed = table.following() == null ? unconfirmed(withAllGuesses(table)).stream() : Stream.empty();
         InputRules rules = new InputRules(
                 table.name(),
                 guessed.map(Column::name).collect(Collectors.toSet()),
@@ -72,14 +78,30 @@ public final class InputProperties {
     }
 
     public static TableHeader forNewTable(TableHeader table) {
+        TableHeader noted = HeaderNote.GUESSED_COLUMNS.isIn(table) ? table : table.noting(HeaderNote.GUESSED_COLUMNS, COMPLETE);
         return table.schema().keyed()
-                ? table.noting(
-                                HeaderNote.EXPECTED_COLUMNS,
-                                table.schema().columns().size())
-                        .noting(
-                                HeaderNote.GUESSED_COLUMNS,
-                                HeaderNote.GUESSED_COLUMNS.in(table).orElse(""))
-                : table;
+                ? noted.noting(HeaderNote.EXPECTED_COLUMNS, table.schema().columns().size())
+                : noted;
+    }
+
+    /** Earlier releases did not note the numbers of an import as guesses. Its first file shows such a table. */
+    public static TableHeader withAllGuesses(TableState table) {
+        TableHeader header = table.header();
+        if (guessedIds(header).contains(COMPLETE) || !(table.file(0) instanceof DataFile first && first.imported())) {
+            return header;
+        }
+        List<Column> known = unconfirmed(header);
+        return header.withProperties(header.properties().plusAll(guessing(header.schema().columns().stream()
+                .filter(column -> known.contains(column) || hasNumbers(column.type()))
+                .toList())));
+    }
+
+    private static boolean hasNumbers(Type type) {
+        return InputRules.isNumber(type) || Types.children(type).stream().anyMatch(child -> hasNumbers(child.type()));
+    }
+
+    private static List<String> guessedIds(TableHeader table) {
+        return List.of(HeaderNote.GUESSED_COLUMNS.in(table).orElse("").split(","));
     }
 
     public static Map<String, String> expecting(TableHeader table, boolean presentColumns) {
@@ -91,8 +113,7 @@ public final class InputProperties {
 
     /** Those that were guessed from a file's values or from the names of folders. */
     public static Stream<Column> guessed(TableHeader table) {
-        List<String> ids =
-                List.of(HeaderNote.GUESSED_COLUMNS.in(table).orElse("").split(","));
+        List<String> ids = guessedIds(table);
         return table.schema().columns().stream()
                 .filter(column -> ids.contains(Integer.toString(column.id()))
                         || (column.type() == Type.Primitive.LONG
@@ -110,15 +131,13 @@ public final class InputProperties {
                 .toList();
     }
 
-    public static Map<String, String> guessing(Collection<Column> columns) {
-        return HeaderNote.GUESSED_COLUMNS.of(idsOf(columns.stream()));
+    public static TreePMap<String, String> guessing(Collection<Column> columns) { return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + idsOf(columns.stream()));
     }
 
     public static Map<String, String> declaring(TableHeader table, Collection<Column> declared) {
         Stream<Column> noGuessFromPaths = table.schema().columns().stream()
                 .filter(column -> declared.contains(column) || PathColumns.isDeclared(table.properties(), column.id()));
-        return HeaderNote.GUESSED_COLUMNS
-                .of(idsOf(unconfirmed(table).stream().filter(column -> !declared.contains(column))))
+        return guessing(unconfirmed(table).stream().filter(column -> !declared.contains(column)).toList())
                 .plus(PathColumns.DECLARED, idsOf(noGuessFromPaths));
     }
 

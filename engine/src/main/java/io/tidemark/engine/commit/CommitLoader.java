@@ -1,5 +1,6 @@
 package io.tidemark.engine.commit;
 
+import io.tidemark.engine.columns.EpochNumbers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
@@ -155,7 +156,10 @@ final class CommitLoader {
         if (catalog != null) {
             catalog.putInOrder(parts);
         }
-        boolean usedUpload = needsKeys && !sources.isEmpty();
+        SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
+new EpochNumbers(node, leader.term().state()).requireOneUnit(parts.stream().flatMap(offer -> Stream.ofNullable(offer.part().data())),
+ terms.properties() instanceof PropertyChanges gained ? gained.set() : Map.of());
+boolean usedUpload = needsKeys && !sources.isEmpty();
         Committed change = new Committed(
                 claim(usedUpload),
                 parts.stream().map(OfferedPart::part).toList(),
@@ -163,7 +167,7 @@ final class CommitLoader {
                 catalog == null || catalog.deleted() == null
                         ? Map.of()
                         : catalog.deleted().vectors(),
-                withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms()),
+                terms,
                 !imports);
         return new Loaded(
                 change,

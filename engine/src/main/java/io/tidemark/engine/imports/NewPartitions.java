@@ -290,10 +290,14 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
                 .toList();
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
         DurationUnits units = unitsOf(table);
-        units.add("the Parquet file", unitsByField);
+        units.add("the Parquet file", understoodBy(table, unitsByField));
         if (!inParts || table.header().level() < PropertyChanges.FEATURE_LEVEL) {
             declare(table, units.added());
         }
+    }
+
+    private static Map<String, String> understoodBy(TableState table, Map<String, String> units) {
+        return DurationUnits.atLevel(table.header().level(), units);
     }
 
     private DurationUnits unitsOf(TableState table) {
@@ -361,7 +365,7 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         }
         return new Found(
                 new SharedInspection.Offer(real, binding),
-                RowInput.unitsIn(file),
+                understoodBy(table, RowInput.unitsIn(file, schema.columns())),
                 TimesOfDay.unitsIn(file).keySet());
     }
 

@@ -1,5 +1,7 @@
 package io.tidemark.format.text;
 
+import io.tidemark.format.schema.Values;
+import java.nio.charset.CodingErrorAction;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -27,6 +29,8 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     private static final int HEADER_CHARACTERS = 16_384;
     private static final int MOST_FIELDS = 1 << 16;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
+    /** Stands for bytes that cannot be decoded, so that their cell can be named. No text has half a surrogate pair. */
+    private static final char UNDECODED = Character.MAX_LOW_SURROGATE;
 
     /** @param spaced whether the header has a space after each separator. That space is then no part of a value. */
     private record Separator(char character, boolean spaced) {}
@@ -53,11 +57,11 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     CsvLines(InputStream input, Charset charset) {
         this.charset = charset;
-        BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
+        BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).onUnmappableCharacter(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNDECODED))));
         try {
             this.separator = separatorOf(text);
         } catch (IOException e) {
-            throw failure(e);
+            throw new UncheckedIOException(e);
         }
         this.records = CsvReader.builder()
                 .fieldSeparator(separator.character())
@@ -89,8 +93,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     protected @Nullable Line read() {
         try {
             return records.hasNext() ? records.next() : null;
-        } catch (UncheckedIOException e) {
-            throw failure(Objects.requireNonNull(e.getCause()));
+        
         } catch (CsvParseException e) {
             if (e.getCause() instanceof TidemarkException fromInput) {
                 throw fromInput;
@@ -102,12 +105,11 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
         }
     }
 
-    private RuntimeException failure(IOException cause) {
-        return cause instanceof CharacterCodingException
-                ? ErrorCode.INVALID.error(
-                        "Cannot read the text at or after line " + Math.max(1, lastLine) + ": it is not " + charset
-                                + ". Save the file as UTF-8, or name its charset, such as windows-1252 or utf-16.")
-                : new UncheckedIOException(cause);
+    private void requireDecoded(int index, String cell) {
+        if (cell.indexOf(UNDECODED) >= 0 && cell.codePoints().anyMatch(point -> point == UNDECODED)) {
+            throw InputErrors.atLine(lastLine, "Field " + (index + 1) + " has '" + Values.abbreviate(cell.replace(UNDECODED, '?').replace("\0", ""))
+                    + "': it is not " + charset + ". Save the file as UTF-8, or name its charset, such as windows-1252 or utf-16.");
+        }
     }
 
     private static Separator separatorOf(BufferedReader text) throws IOException {
@@ -166,7 +168,8 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             }
             int skipped = separator.spaced() && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
             String cell = new String(text, offset + skipped, length - skipped);
-            cells.add(cell.isEmpty() && !quoted ? null : cell);
+            requireDecoded(index, cell);
+cells.add(cell.isEmpty() && !quoted ? null : cell);
             quotedCells += quoted ? 1 : 0;
         }
 

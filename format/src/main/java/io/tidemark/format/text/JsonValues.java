@@ -95,7 +95,7 @@ public final class JsonValues {
             }
             return fields;
         }
-        return parseFlat(type, flatText(type, json));
+        return Values.parse(type, flatText(type, json));
     }
 
     private static String flatText(Type type, JsonParser json) throws IOException {
@@ -157,7 +157,7 @@ public final class JsonValues {
 
     static @Nullable Object parseCell(Type type, String text, TextReading reading) {
         if (!type.nested()) {
-            return parseFlat(type, text);
+            return Values.parse(type, text);
         }
         String invalid = "Invalid " + Types.name(type) + " '" + Values.abbreviate(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
@@ -267,9 +267,5 @@ public final class JsonValues {
         }
     }
 
-    /** Data frames write a column of whole numbers as 1.0 once it has a null. */
-    private static Object parseFlat(Type type, String text) {
-        boolean whole = type == Type.Primitive.LONG || type == Type.Primitive.INT;
-        return Values.parse(type, whole && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
-    }
+    
 }

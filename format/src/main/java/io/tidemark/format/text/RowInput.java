@@ -1,5 +1,7 @@
 package io.tidemark.format.text;
 
+import java.util.Locale;
+import io.tidemark.format.schema.Type;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -35,7 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads users' files. Bad input throws {@code invalid} with the line and the cause, when the iterator reaches it. */
 public final class RowInput {
-    private static final String UPLOAD = "upload.parquet";
+    /** The unit of timestamps in a column of numbers. */
+public static final String EPOCH_NANOSECONDS = "nanoseconds since 1970";
+
+private static final String UPLOAD = "upload.parquet";
     private static final long FOOTER_CACHE_BYTES = 16 << 20;
 
     private final Scheduler scheduler;
@@ -112,7 +117,7 @@ public final class RowInput {
         Iterator<Object[]> rows = blamingInput(() ->
                 files.open(file.withBinding(file.binding().withUnchecked(true))).rows(columns, memory));
         rules.checkParquet(columns, outline);
-        Map<String, String> units = unitsIn(outline);
+        Map<String, String> units = unitsIn(outline, columns);
         omissions.units().forEach(units::putIfAbsent);
         if (!units.isEmpty()) {
             onDurations.accept(units);
@@ -129,6 +134,16 @@ public final class RowInput {
     public static Map<String, String> unitsIn(FileOutline file) {
         Map<String, String> units = new TreeMap<>(file.durationUnits());
         TimesOfDay.unitsIn(file).keySet().forEach(field -> units.putIfAbsent(field, TimesOfDay.IN_UPLOAD));
+        return units;
+    }
+
+    /** The same, and also those of the columns in which its timestamps become numbers. */
+    public static Map<String, String> unitsIn(FileOutline file, List<Column> columns) {
+        Map<String, String> units = unitsIn(file);
+        file.filledFields()
+                .filter(field -> InputRules.isTime(field.type()))
+                .filter(field -> columns.stream().anyMatch(column -> column.type() == Type.Primitive.LONG && column.name().equalsIgnoreCase(field.name())))
+                .forEach(field -> units.put(field.name().toLowerCase(Locale.ROOT), EPOCH_NANOSECONDS));
         return units;
     }
 

@@ -263,7 +263,7 @@ class RowFilesTest {
                 1,501,10001,1,0.12345678901234567891,1,true,2027-01-05,2027-01-05T10:00:00Z,
                 -2,00501,10002,2.50,1,12345678901234567890,FALSE,,2027-01-05 10:00:00+01:00,
                 """;
-        assertThat(ColumnGuesser.ofCsv(new ByteArrayInputStream(csv.getBytes(UTF_8)), UTF_8, List.of()))
+        assertThat(ColumnGuesser.ofCsv(new ByteArrayInputStream(csv.getBytes(UTF_8)), CsvOptions.DEFAULT, List.of()))
                 .extracting(ColumnDefinition::type)
                 .containsExactly(
                         "long",

@@ -98,7 +98,9 @@ final class Conditions {
             throw ErrorCode.INVALID.error("Invalid value " + Fields.quote(value) + " for column '" + column.name()
                     + "': it holds text, so put the value in quotes");
         }
-        return JsonValues.parseProbe(column.type(), value);
+        // JSON has no NaN or infinity.
+boolean spelt = value.size() == 1 && value.path("number").isTextual() && InputRules.isNumber(column.type());
+return JsonValues.parseProbe(column.type(), spelt ? value.get("number") : value);
     }
 
     private static Object ofBytes(Column column, byte[] bytes) {

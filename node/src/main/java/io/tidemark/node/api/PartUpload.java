@@ -1,5 +1,6 @@
 package io.tidemark.node.api;
 
+import java.util.stream.Stream;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
@@ -41,6 +42,10 @@ final class PartUpload implements Allowance {
 
     private static final Pattern MISSING_COLUMNS = Pattern.compile("(?i);\\s*missing-columns\\s*=\\s*\"?([^\";,\\s]*)");
 
+    /** A misspelt one would be ignored. {@code header} is CSV's own. */
+    private static final Pattern KNOWN_PARAMETER = Pattern.compile(
+            "(?i)|(charset|empty-rows|quoted-empty|missing-columns)=.*|(raw|guarded)-text=(true|false)|header=present");
+
     private final Exchange exchange;
     private final long poolBytes;
     private final long stepBytes;
@@ -62,6 +67,7 @@ final class PartUpload implements Allowance {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
+requireKnownParameters(contentType);
         InputRules rules = switch (format) {
             case CSV -> InputProperties.rulesOf(state);
             case ARROW -> throw MediaType.arrowAsInput();
@@ -87,6 +93,18 @@ final class PartUpload implements Allowance {
     /** Whether a row of the written upload left a field out. */
     boolean isSparse() {
         return !omissions.fields().isEmpty();
+    }
+
+    private static void requireKnownParameters(String contentType) {
+        Stream.of(contentType.replace("\"", "").split(";"))
+                .skip(1)
+                .map(String::strip)
+                .filter(KNOWN_PARAMETER.asMatchPredicate().negate())
+                .findFirst()
+                .ifPresent(parameter -> {
+                    throw ErrorCode.INVALID.error("Invalid parameter '" + parameter + "' of the content type: use charset,"
+                            + " empty-rows, quoted-empty, missing-columns, raw-text=true or guarded-text=true");
+                });
     }
 
     private static Omissions.Said saidIn(String contentType) {

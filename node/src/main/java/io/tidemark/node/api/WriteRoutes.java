@@ -94,8 +94,8 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         }
         PartUpload upload = new PartUpload(exchange);
         String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units, true), kind);
-        if (upload.isSparse()) {
-            // The commit decides. This tells the writer early, and stands in for a sequencer of an earlier release.
+        if (upload.isSparse() && state.header().level() < ReplacedValues.LEVEL_OF_THE_GUARD) {
+// This stands in for a sequencer of an earlier release. Only the commit knows of its other parts.
             new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
         }
         return part;

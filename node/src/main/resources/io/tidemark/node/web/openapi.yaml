@@ -1175,6 +1175,7 @@ components:
     Lookup:
       description: Exactly one of equals, in, prefix, from/to and is_null. A value for several columns is an array.
         An object whose only field is base64 stands for those bytes, or for the text that they spell.
+        One whose only field is number stands for a number that JSON lacks, such as NaN.
       type: object
       additionalProperties: false
       properties:
