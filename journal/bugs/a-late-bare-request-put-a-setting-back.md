@@ -10,7 +10,9 @@ Refusing every second change of a setting would have needed no notes, but it sto
 
 **Cost.** One put for each such request, and one small object for good. A script with no header that sets an earlier value again, or makes the same index on a table that it has made again, must send one. So must a repeat that comes after the log has been trimmed past its first attempt.
 
-**What is left.** A request whose first copy to arrive is the late one is a new request to every server. Its client never had an answer.
+A tester of the fix found two more that reached the next table: a `clean` with `retain_seconds`, and a deletion by condition that had been rejected, which took rows. Both now leave a note too (`noCopyOfACleanupOrOfARejectedDeletionReachesTheNextTable`).
+
+**What is left.** Scripts repeat one `clean` on one table, so its copy is obeyed there. A copy can also add a column to the next table, or fix its unit. A request whose first copy to arrive is the late one is a new request to every server. Its client never had an answer.
 
 **Tests.** `RepeatedRequestsTest.noCopyOfABareSettingPutsItBackOrReachesTheNextTable` and `ChallengesTest.noLateCopyPutsAPropertyBack`.
 The history check's operator already sent the header to drop an index whose name was used before. It now does so for that index's limits too. No judge changed.

@@ -12,6 +12,8 @@
 | Compare by position | It refuses an element that is put in front, and misses a wipe behind one. |
 | Count the values | It misses a wipe beside a new value. |
 
+**What went wrong first.** A tester let the list slide or grow while a status changed in each element. Positions then paired the wrong ones, and one `true` stood for all. Before positions, elements are now paired by the number of fields that they share, and the remaining values are counted.
+
 **Cost.** One more read of the new row's column, only if the old row has a value in a field that the new elements lack. A part does not record which element left the field out, so a null that is meant is refused while another element lacks that field. The error says to name it in all of them.
 
 **Test.** `WipedValuesTest.oneElementDoesNotSpeakForTheOthers`. Its ten wiping cases failed before.

@@ -4,7 +4,7 @@ An outside test of the manual found these. Each was a slip in one place, and cos
 
 | What happened | Cause and fix | Test |
 | --- | --- | --- |
-| `1.0` was no `long` in a lookup or a delete. | Only the readers of files knew that spelling. It is now in `Values`. | `aWholeNumberMayEndInAZeroFractionEverywhere` |
+| `1.0` was no `long` in a lookup or a delete. | Only the readers of files knew that spelling. Conditions and keys now share it. | `aWholeNumberMayEndInAZeroFractionEverywhere` |
 | `table create --guarded-text` kept the apostrophe in a name. | The guesser got only the charset. | `aGuardedHeaderNamesItsColumnWithNoApostrophe` |
 | A misspelt `missing_columns=refuse` in a content type was ignored. | Uploads now refuse unknown parameters. | `noOptionOfAnUploadIsIgnored` |
 | A bad byte in CSV was "at or after line 1". | The decoder reads ahead. It now leaves a mark, which the cell reports. | `aByteOfAnotherCharsetIsFoundByItsLine` |

@@ -1,10 +1,9 @@
 package io.tidemark.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tidemark.cli.common.ExitCode;
 import io.tidemark.client.TableWriter;
@@ -25,6 +24,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -61,13 +61,15 @@ class UnclearInputTest {
         try (Site first = Site.idle(folder)) {
             url = first.url();
             first.shell.ok("table create earlier id:long postcode:string status:string --key id");
-first.shell.ok("table create source id:long account:long");
-first.shell.ok("write source - --format csv", "id,account\n7,7\n");
-Path file = Files.createDirectories(first.lake.resolve("old/depot=LHR")).resolve("a.parquet");
-first.shell.ok("scan source -o " + file);
-first.shell.ok("import earlier_import " + file + " --key id");
+            first.shell.ok("table create source id:long account:long");
+            first.shell.ok("write source - --format csv", "id,account\n7,7\n");
+            Path file =
+                    Files.createDirectories(first.lake.resolve("old/depot=LHR")).resolve("a.parquet");
+            first.shell.ok("scan source -o " + file);
+            first.shell.ok("import earlier_import " + file + " --key id");
         }
-        removeNotesOf("earlier", url); removeNotesOf("earlier_import", url);
+        removeNotesOf("earlier", url);
+        removeNotesOf("earlier_import", url);
         site = Site.idle(folder);
         shell = site.shell;
     }
@@ -89,7 +91,10 @@ first.shell.ok("import earlier_import " + file + " --key id");
                         ownUrl,
                         new ImportPolicy(List.of(), List.of()))) {
             server.start();
-            List<String> notes = List.of(HeaderNote.EXPECTED_COLUMNS.name(), HeaderNote.GUESSED_COLUMNS.name(), HeaderNote.PASSED_LEVELS.name());
+            List<String> notes = List.of(
+                    HeaderNote.EXPECTED_COLUMNS.name(),
+                    HeaderNote.GUESSED_COLUMNS.name(),
+                    HeaderNote.PASSED_LEVELS.name());
             server.execute(table, new AlterTable(new TableAltered(null, Map.of(), notes)));
         }
     }
@@ -185,12 +190,13 @@ first.shell.ok("import earlier_import " + file + " --key id");
         }
         shell.save("wiping.jsonl", "{\"id\": 1, \"leg\": 0, \"status\": \"lost\"}");
         shell.save("sparse.jsonl", "{\"id\": 2, \"leg\": 0, \"status\": \"lost\"} {\"id\": 0, \"leg\": 1}");
-        assertThatThrownBy(() -> write(table, JSON_LINES, "wiping.jsonl")).hasMessageContainingAll("[postcode]", "missing-columns=null");
-write(table, JSON_LINES, "sparse.jsonl");
-write(table, JSON_LINES + "; missing-columns=null", "wiping.jsonl");
-shell.ok("write " + table + " - --format csv", "id,leg,postcode,status\n1,0,SW1,sent\n");
-shell.ok("table input " + table + " --missing-columns null");
-write(table, JSON_LINES, "wiping.jsonl");
+        assertThatThrownBy(() -> write(table, JSON_LINES, "wiping.jsonl"))
+                .hasMessageContainingAll("[postcode]", "missing-columns=null");
+        write(table, JSON_LINES, "sparse.jsonl");
+        write(table, JSON_LINES + "; missing-columns=null", "wiping.jsonl");
+        shell.ok("write " + table + " - --format csv", "id,leg,postcode,status\n1,0,SW1,sent\n");
+        shell.ok("table input " + table + " --missing-columns null");
+        write(table, JSON_LINES, "wiping.jsonl");
     }
 
     @Test
@@ -204,7 +210,8 @@ write(table, JSON_LINES, "wiping.jsonl");
         shell.fails(ExitCode.INVALID, "write earlier first.csv", "[status]");
         shell.fails(ExitCode.INVALID, "import earlier lake/first.parquet", "[status]");
         assertThatThrownBy(() -> write("earlier", "text/csv", "first.csv")).hasMessageContaining("[status]");
-        assertThatThrownBy(() -> write("earlier", PARQUET, "lake/first.parquet")).hasMessageContaining("[status]");
+        assertThatThrownBy(() -> write("earlier", PARQUET, "lake/first.parquet"))
+                .hasMessageContaining("[status]");
         assertThatThrownBy(() -> commitFile("earlier", "first.parquet")).hasMessageContaining("[status]");
         shell.ok("write earlier - --format csv", "id,postcode\n8,N1\n");
 
@@ -591,11 +598,22 @@ write(table, JSON_LINES, "wiping.jsonl");
     }
 
     @Test
+    void aColumnWithNoValueWidensNoType() throws IOException {
+        save("signed/a", "v:binary", "{\"v\": \"/wE=\"}");
+        save("signed/b", "v:string", "{\"v\": null}");
+        shell.ok("import signed lake/signed");
+        assertThat(shell.rows("scan signed")).contains("/wE=");
+    }
+
+    @Test
     void severalPlacesGiveAWholeTableOrNone() throws IOException {
         save("places/a/1", "id:long", "{\"id\": 1}");
         save("places/b", "id:string", "{\"id\": \"x\"}");
         save("places/c", "id:long note:string", "{\"id\": 2, \"note\": \"late\"}");
         shell.fails(ExitCode.INVALID, "import places lake/places/a lake/places/b.parquet", "b.parquet");
+        save("places/day=5/batch/a", "id:long", "{\"id\": 5}");
+        save("places/day=6/batch/a", "id:long", "{\"id\": 6}");
+        shell.fails(ExitCode.INVALID, "import places lake/places/day=5 lake/places/day=6", "'day'");
         assertThat(site.client.tableNames()).doesNotContain("places");
         shell.ok("import places lake/places/a lake/places/c.parquet");
         assertThat(shell.rows("scan places")).containsExactly("1,", "2,late");
@@ -636,6 +654,7 @@ write(table, JSON_LINES, "wiping.jsonl");
         shell.ok("import floats " + save("floats", "id:float", "{\"id\": 16777216}") + " --key id");
         shell.save("floats.csv", "id\n16777217\n");
         shell.fails(ExitCode.INVALID, "write floats floats.csv", "--declare id");
+        shell.ok("write floats - --format csv", "id\n1073741824\n");
     }
 
     @Test
@@ -696,7 +715,8 @@ write(table, JSON_LINES, "wiping.jsonl");
         for (String option : List.of("quoted_empty=null", "missing_columns=refuse", "header=absent", "raw-text=yes")) {
             assertThat(upload("options", "text/csv; " + option, "options.csv")).contains("Invalid", option);
         }
-        assertThat(upload("options", "text/csv;charset=UTF-8; header=present", "options.csv")).contains("\"part\"");
+        assertThat(upload("options", "text/csv;charset=UTF-8; header=present", "options.csv"))
+                .contains("\"part\"");
     }
 
     @Test
@@ -734,11 +754,14 @@ write(table, JSON_LINES, "wiping.jsonl");
     }
 
     private static void write(String table, String type, String file) throws IOException, InterruptedException {
-String part = new ObjectMapper().readTree(upload(table, type, file)).path("part").asText();
-site.client.table(table).commit("r" + scratchTables++, List.of(part)).instantOrThrow();
-}
+        String part = new ObjectMapper()
+                .readTree(upload(table, type, file))
+                .path("part")
+                .asText();
+        site.client.table(table).commit("r" + scratchTables++, List.of(part)).instantOrThrow();
+    }
 
-private static String upload(String table, String type, String file) throws IOException, InterruptedException {
+    private static String upload(String table, String type, String file) throws IOException, InterruptedException {
         try (HttpClient http = HttpClient.newHttpClient()) {
             return http.send(
                             HttpRequest.newBuilder(URI.create(site.url() + "/v1/tables/" + table + "/parts"))

@@ -143,7 +143,10 @@ class WipedValuesTest {
     void aCommitMayDeleteAKeyAndWriteItAgainWithFewerFields() throws IOException {
         String table = create("id:long code:string");
         commit(table, upload(table, WHOLE));
-        commit(table, site.client.table(table).writer().prepareDeletes(List.<Object[]>of(new Object[] {1L})), upload(table, SPARSE));
+        commit(
+                table,
+                site.client.table(table).writer().prepareDeletes(List.<Object[]>of(new Object[] {1L})),
+                upload(table, SPARSE));
         assertThat(shell.rows("scan " + table)).containsExactly("1,");
     }
 
@@ -179,8 +182,8 @@ class WipedValuesTest {
         shell.ok("table input " + table + " --missing-columns null");
         for (String file : List.of("sparse.jsonl", "mixed.jsonl")) {
             shell.fails(ExitCode.INVALID, "write " + table + " " + file + " --missing-columns refuse", "[code]");
-            assertThatThrownBy(
-                            () -> commit(table, upload(table, "application/x-ndjson; missing-columns=refuse", folder.resolve(file))))
+            assertThatThrownBy(() -> commit(
+                            table, upload(table, "application/x-ndjson; missing-columns=refuse", folder.resolve(file))))
                     .hasMessageContaining("[code]");
         }
         shell.ok("write " + table + " sparse.jsonl");
@@ -229,6 +232,10 @@ class WipedValuesTest {
             true  | [{c:1,t:1},{t:2}]     | [{c:2,t:2},{t:1}]
             true  | [{c:1,t:1}]           | [{c:9,t:9},{t:1}]
             true  | [{c:1,t:1}]           | [{c:9,t:9},{t:2}]
+            true  | [{t:1,s:1},{c:1,t:2,s:1}] | [{t:2,s:2},{c:2,t:3,s:2}]
+            true  | [{c:1,t:1,s:1},{c:1,t:2,s:1}] | [{c:1,t:1,s:2},{t:2,s:2},{t:3,s:2}]
+            true  | [{c:1,t:1},{c:1,t:2}] | [{c:1,t:3},{t:4},{t:5}]
+            false | [{c:1,t:1,s:1},{t:2,s:1}] | [{t:2,s:2},{c:1,t:1,s:2}]
             true  | {a:{c:1},b:{c:2}}     | {a:{c:2},b:{}}
             true  | [{in:[{c:1}]},{in:[{c:2}]}] | [{in:[{c:1}]},{in:[{}]}]
             true  | [{in:[]},{in:[]}]     | [{in:[]},{}]
@@ -241,7 +248,7 @@ class WipedValuesTest {
             false | {a:{c:1},b:{t:2}}     | {b:{t:3},a:{c:2},d:{}}
             """)
     void oneElementDoesNotSpeakForTheOthers(boolean wipes, String before, String after) throws IOException {
-        String element = "struct<c:long,t:long,in:list<struct<c:long>>>";
+        String element = "struct<c:long,t:long,s:long,in:list<struct<c:long>>>";
         String table = create("id:long to:" + (before.startsWith("[") ? "list<" : "map<string,") + element + ">");
         UnaryOperator<String> row = value -> ("{id:1,to:" + value + "}\n").replaceAll("(\\w+):", "\"$1\":");
         String early = upload(table, row.apply(after));

@@ -172,6 +172,19 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void noCopyOfACleanupOrOfARejectedDeletionReachesTheNextTable() {
+        Supplier<Api.Reply> clean = () -> table.post("/clean", "{'retain_seconds': 0}");
+        Supplier<Api.Reply> delete = () -> table.post("/deletes", "{'request_id': 'd', 'column': 'm', 'equals': 1}");
+        clean.get().ok();
+        delete.get().invalid();
+        table.dropAsSeen();
+        create().post("/columns", "{'name': 'm', 'type': 'int'}").ok();
+
+        assertThat(clean.get().invalid()).contains("late copy");
+        assertThat(delete.get().invalid()).contains("late copy");
+    }
+
+    @Test
     void aRepeatedLimitIsRefusedOnceTheOldOneWasPutBack() {
         table.write("n\n1\n");
         // With no worker it stays building.

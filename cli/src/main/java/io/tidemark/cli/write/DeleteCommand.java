@@ -13,8 +13,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
-import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.format.text.JsonValues;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,7 +109,7 @@ public final class DeleteCommand extends UploadingCommand {
                 .mapToObj(i -> {
                     String text = Objects.requireNonNull(texts.get(i));
                     rules.checkSpelling(columns.get(i), text);
-                    return Values.parse(columns.get(i).type(), text);
+                    return JsonValues.parseFlat(columns.get(i).type(), text);
                 })
                 .toArray();
     }

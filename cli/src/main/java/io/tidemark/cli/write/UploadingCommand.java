@@ -1,6 +1,5 @@
 package io.tidemark.cli.write;
 
-import io.tidemark.engine.columns.DurationUnits;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.cli.common.InputFile;
 import io.tidemark.cli.common.InputOptions;
@@ -13,6 +12,7 @@ import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.commit.ReplacedValues;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
@@ -86,7 +86,11 @@ abstract class UploadingCommand extends CommittingCommand {
     private static void holdToUnits(TidemarkClient client, Table table, Map<String, String> units) {
         String path = "/v1/tables/" + table.name();
         int level = client.get(path).path("feature_level").asInt();
-        client.post(path + "/durations", level >= PropertyChanges.FEATURE_LEVEL ? Map.of("units", units, "in_parts", true) : Map.of("units", DurationUnits.atLevel(level, units)));
+        client.post(
+                path + "/durations",
+                level >= PropertyChanges.FEATURE_LEVEL
+                        ? Map.of("units", units, "in_parts", true)
+                        : Map.of("units", DurationUnits.atLevel(level, units)));
     }
 
     /** A sequencer of an earlier release does not look at what a part leaves out. */

@@ -1,6 +1,5 @@
 package io.tidemark.engine.columns;
 
-import io.tidemark.timeline.change.PropertyChanges;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.schema.Column;
@@ -8,6 +7,7 @@ import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.RowInput;
+import io.tidemark.timeline.change.PropertyChanges;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,7 +49,8 @@ public final class DurationUnits {
     /** Earlier releases have no unit for timestamps. */
     public static Map<String, String> atLevel(int level, Map<String, String> units) {
         Map<String, String> known = new TreeMap<>(units);
-        known.values().removeIf(unit -> level < PropertyChanges.FEATURE_LEVEL && unit.equals(RowInput.EPOCH_NANOSECONDS));
+        known.values()
+                .removeIf(unit -> level < PropertyChanges.FEATURE_LEVEL && unit.equals(RowInput.EPOCH_NANOSECONDS));
         return known;
     }
 

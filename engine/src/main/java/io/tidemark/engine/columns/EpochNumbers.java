@@ -1,20 +1,21 @@
 package io.tidemark.engine.columns;
 
-import java.util.Locale;
-import java.util.Arrays;
-import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.schema.Column;
-import java.util.Map;
-import io.tidemark.format.key.KeyRange;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.engine.Storage;
-import java.util.stream.Stream;
-import io.tidemark.timeline.state.TableState;
 import io.tidemark.core.ErrorCode;
-import io.tidemark.format.text.RowInput;
-import java.util.List;
+import io.tidemark.engine.Storage;
+import io.tidemark.format.key.KeyEncoder;
+import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.text.RowInput;
+import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.TableState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /**
  * Keeps timestamps that become nanoseconds apart from numbers that count seconds, milliseconds or microseconds. A plain number
  * has no unit, but as nanoseconds all of those would lie in the first months of 1970.
@@ -31,20 +32,26 @@ public record EpochNumbers(Storage node, TableState table) {
         List<Column> fresh = columnsIn(gained);
         requireFine(files, Stream.concat(known.stream(), fresh.stream()).toList());
         if (!fresh.isEmpty()) {
-            requireFine(Stream.concat(some(table.files().all()), some(table.files().newestFirst())).distinct(), fresh);
+            requireFine(
+                    Stream.concat(some(table.files().all()), some(table.files().newestFirst()))
+                            .distinct(),
+                    fresh);
         }
     }
 
     private static Stream<ParquetSource> some(Stream<DataFile> files) {
-        return files.filter(file -> !file.removed()).limit(FILES_ASKED_AT_EACH_END).map(DataFile::source);
+        return files.filter(file -> !file.removed())
+                .limit(FILES_ASKED_AT_EACH_END)
+                .map(DataFile::source);
     }
 
     private List<Column> columnsIn(Map<String, String> properties) {
         return !properties.containsValue(RowInput.EPOCH_NANOSECONDS)
                 ? List.of()
                 : table.schema().columns().stream()
-                        .filter(column -> column.type() == Type.Primitive.LONG && RowInput.EPOCH_NANOSECONDS.equals(
-                                properties.get(DurationUnits.PREFIX + column.name().toLowerCase(Locale.ROOT))))
+                        .filter(column -> column.type() == Type.Primitive.LONG
+                                && RowInput.EPOCH_NANOSECONDS.equals(properties.get(
+                                        DurationUnits.PREFIX + column.name().toLowerCase(Locale.ROOT))))
                         .toList();
     }
 
@@ -59,7 +66,8 @@ public record EpochNumbers(Storage node, TableState table) {
                         && reaches(range, column, SECONDS_TO_1973)
                         && !reaches(range, column, MICROSECONDS_TO_2286)) {
                     throw ErrorCode.INVALID.error("Cannot commit: timestamps become nanoseconds in '" + column.name()
-                            + "', and the numbers of " + file.location() + " seem to count a coarser unit. Write them alike.");
+                            + "', and the numbers of " + file.location()
+                            + " seem to count a coarser unit. Write them alike.");
                 }
             }
             return file;

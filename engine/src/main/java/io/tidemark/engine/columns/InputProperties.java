@@ -1,12 +1,11 @@
 package io.tidemark.engine.columns;
 
-import org.pcollections.TreePMap;
-import io.tidemark.timeline.state.DataFile;
-import io.tidemark.format.schema.Types;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 
 /** Keeps a table's {@link InputRules} in its header. */
 public final class InputProperties {
@@ -26,7 +26,8 @@ public final class InputProperties {
 
     /** A table with no rows has none that a file could replace. Of one with no note, any column but the first may be an added one. */
     public static InputRules rulesOf(TableState table) {
-        Stream<Column> guessed = table.following() == null ? unconfirmed(withAllGuesses(table)).stream() : Stream.empty();
+        Stream<Column> guessed =
+                table.following() == null ? unconfirmed(withAllGuesses(table)).stream() : Stream.empty();
         InputRules rules = new InputRules(
                 table.name(),
                 guessed.map(Column::name).collect(Collectors.toSet()),
@@ -78,9 +79,11 @@ public final class InputProperties {
     }
 
     public static TableHeader forNewTable(TableHeader table) {
-        TableHeader noted = HeaderNote.GUESSED_COLUMNS.isIn(table) ? table : table.noting(HeaderNote.GUESSED_COLUMNS, COMPLETE);
+        TableHeader noted =
+                HeaderNote.GUESSED_COLUMNS.isIn(table) ? table : table.noting(HeaderNote.GUESSED_COLUMNS, COMPLETE);
         return table.schema().keyed()
-                ? noted.noting(HeaderNote.EXPECTED_COLUMNS, table.schema().columns().size())
+                ? noted.noting(
+                        HeaderNote.EXPECTED_COLUMNS, table.schema().columns().size())
                 : noted;
     }
 
@@ -91,9 +94,10 @@ public final class InputProperties {
             return header;
         }
         List<Column> known = unconfirmed(header);
-        return header.withProperties(header.properties().plusAll(guessing(header.schema().columns().stream()
-                .filter(column -> known.contains(column) || hasNumbers(column.type()))
-                .toList())));
+        return header.withProperties(header.properties()
+                .plusAll(guessing(header.schema().columns().stream()
+                        .filter(column -> known.contains(column) || hasNumbers(column.type()))
+                        .toList())));
     }
 
     private static boolean hasNumbers(Type type) {
@@ -131,13 +135,16 @@ public final class InputProperties {
                 .toList();
     }
 
-    public static TreePMap<String, String> guessing(Collection<Column> columns) { return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + idsOf(columns.stream()));
+    public static TreePMap<String, String> guessing(Collection<Column> columns) {
+        return HeaderNote.GUESSED_COLUMNS.of(COMPLETE + "," + idsOf(columns.stream()));
     }
 
     public static Map<String, String> declaring(TableHeader table, Collection<Column> declared) {
         Stream<Column> noGuessFromPaths = table.schema().columns().stream()
                 .filter(column -> declared.contains(column) || PathColumns.isDeclared(table.properties(), column.id()));
-        return guessing(unconfirmed(table).stream().filter(column -> !declared.contains(column)).toList())
+        return guessing(unconfirmed(table).stream()
+                        .filter(column -> !declared.contains(column))
+                        .toList())
                 .plus(PathColumns.DECLARED, idsOf(noGuessFromPaths));
     }
 

@@ -1,12 +1,12 @@
 package io.tidemark.engine.commit;
 
-import io.tidemark.engine.columns.EpochNumbers;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.cleanup.FileVersion;
 import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.columns.DurationUnits;
+import io.tidemark.engine.columns.EpochNumbers;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.Leadership;
 import io.tidemark.format.parquet.ParquetFiles;
@@ -157,9 +157,12 @@ final class CommitLoader {
             catalog.putInOrder(parts);
         }
         SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
-new EpochNumbers(node, leader.term().state()).requireOneUnit(parts.stream().flatMap(offer -> Stream.ofNullable(offer.part().data())),
- terms.properties() instanceof PropertyChanges gained ? gained.set() : Map.of());
-boolean usedUpload = needsKeys && !sources.isEmpty();
+        new EpochNumbers(node, leader.term().state())
+                .requireOneUnit(
+                        parts.stream()
+                                .flatMap(offer -> Stream.ofNullable(offer.part().data())),
+                        terms.properties() instanceof PropertyChanges gained ? gained.set() : Map.of());
+        boolean usedUpload = needsKeys && !sources.isEmpty();
         Committed change = new Committed(
                 claim(usedUpload),
                 parts.stream().map(OfferedPart::part).toList(),

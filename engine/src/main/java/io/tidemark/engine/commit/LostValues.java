@@ -8,13 +8,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -30,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * @param open the ids of the fields that the newer row, or any of its elements, left out
  */
 record LostValues(Set<Integer> open) {
+    /** A value that more elements have tells none apart, and would make the search quadratic. */
+    private static final int MOST_BEARERS = 64;
+
+    /** What an element has in one flat field that every element states. */
+    private record Trait(int field, List<Object> values) {}
+
     /** The fields of a column that lose a value, each named by its path. */
     Stream<Column> of(Column column, @Nullable Object old, @Nullable Object now) {
         return Stream.concat(
@@ -77,7 +86,7 @@ record LostValues(Set<Integer> open) {
                                 : in(map.value(), pathOf(path, map.value()), old.get(key), now.get(key))));
     }
 
-    /** Pairs equal elements, then those that differ only in open fields, and then the rest in order if they are as many. */
+    /** Pairs equal elements, then those that differ only in open fields, then those that are most alike, and the rest in order if they are as many. */
     private Stream<Column> inList(Column element, String path, Collection<?> old, Collection<?> now) {
         List<Object> gone = present(old.stream());
         List<Object> come = present(now.stream());
@@ -85,7 +94,8 @@ record LostValues(Set<Integer> open) {
         BiConsumer<Object, Object> compare =
                 (before, after) -> in(element, path, before, after).forEach(lost::add);
         pair(gone, come, value -> value, (_, _) -> {});
-        pair(gone, come, value -> stated(element, value), compare);
+        pair(gone, come, value -> traits(element, List.of(value)).toList(), compare);
+        pairMostAlike(element, gone, come, compare);
         if (gone.size() == come.size()) {
             pair(gone, come, _ -> true, compare);
         }
@@ -95,7 +105,67 @@ record LostValues(Set<Integer> open) {
     /** Any of the newer elements may stand for any older one, so a value must live on if one of them lacks its field. */
     private Stream<Column> unpaired(Column element, String path, List<Object> gone, List<Object> come) {
         return new LostValues(lackedBy(element, come).filter(open::contains).collect(Collectors.toSet()))
-                .where(element, path, gone, come, (before, kept) -> !new HashSet<>(kept).containsAll(before));
+                .where(element, path, gone, come, (before, kept) -> {
+                    List<Object> missing = new ArrayList<>(before);
+                    pair(missing, new ArrayList<>(kept), value -> value, (_, _) -> {});
+                    return !missing.isEmpty();
+                });
+    }
+
+    /** Takes out the pairs that share more stated fields than either does with another, unless another shares the same ones. */
+    private void pairMostAlike(Column element, List<Object> gone, List<Object> come, BiConsumer<Object, Object> pairs) {
+        Map<Trait, List<Integer>> bearers = new HashMap<>();
+        IntStream.range(0, come.size())
+                .forEach(place -> traits(element, List.of(come.get(place)))
+                        .forEach(trait -> bearers.computeIfAbsent(trait, _ -> new ArrayList<>())
+                                .add(place)));
+        bearers.values().removeIf(places -> places.size() > MOST_BEARERS);
+        int[] best = new int[come.size()];
+        gone.forEach(before -> likest(element, before, bearers)
+                .forEach((place, shared) -> best[place] = Math.max(best[place], shared.size())));
+        BitSet paired = new BitSet();
+        gone.removeIf(before -> {
+            Map<Integer, Set<Integer>> likest = likest(element, before, bearers);
+            List<Integer> successors = likest.entrySet().stream()
+                    .filter(one -> one.getValue().size() == best[one.getKey()]
+                            && Collections.frequency(likest.values(), one.getValue()) == 1)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            successors.forEach(paired::set);
+            successors.forEach(place -> pairs.accept(before, come.get(place)));
+            return !successors.isEmpty();
+        });
+        remove(come, paired);
+    }
+
+    /** By their places, the newer elements that share the most fields with this one, and those fields. */
+    private Map<Integer, Set<Integer>> likest(Column element, Object before, Map<Trait, List<Integer>> bearers) {
+        Map<Integer, Set<Integer>> shared = new TreeMap<>();
+        traits(element, List.of(before))
+                .forEach(trait -> bearers.getOrDefault(trait, List.of())
+                        .forEach(place -> shared.computeIfAbsent(place, _ -> new HashSet<>())
+                                .add(trait.field)));
+        int most = shared.values().stream().mapToInt(Set::size).max().orElse(0);
+        shared.values().removeIf(fields -> fields.size() < most);
+        return shared;
+    }
+
+    private Stream<Trait> traits(Column field, List<Object> values) {
+        if (values.isEmpty() || open.contains(field.id())) {
+            return Stream.empty();
+        }
+        return field.type().nested()
+                ? Types.children(field.type()).stream().flatMap(child -> traits(child, inside(field, child, values)))
+                : Stream.of(new Trait(field.id(), values));
+    }
+
+    private static void remove(List<Object> values, BitSet places) {
+        List<Object> others = IntStream.range(0, values.size())
+                .filter(i -> !places.get(i))
+                .mapToObj(values::get)
+                .toList();
+        values.clear();
+        values.addAll(others);
     }
 
     private static Stream<Integer> lackedBy(Column field, List<Object> values) {
@@ -123,26 +193,9 @@ record LostValues(Set<Integer> open) {
                 single.add(before);
             }
         }
-        List<Object> fresh = IntStream.range(0, come.size())
-                .filter(i -> !paired.get(i))
-                .mapToObj(come::get)
-                .toList();
         gone.clear();
         gone.addAll(single);
-        come.clear();
-        come.addAll(fresh);
-    }
-
-    /** What a value has outside the open fields. */
-    private Object stated(Column field, Object value) {
-        return !field.type().nested()
-                ? value
-                : Types.children(field.type()).stream()
-                        .filter(child -> !open.contains(child.id()))
-                        .map(child -> inside(field, child, List.of(value)).stream()
-                                .map(inner -> stated(child, inner))
-                                .toList())
-                        .toList();
+        remove(come, paired);
     }
 
     /** @param loses is given all the older and newer values of an open field */

@@ -14,6 +14,7 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,7 +96,19 @@ public final class PathLevels {
 
     /** The properties of a new table of these files. */
     public static Map<String, String> passedIn(Schema schema, List<String> files) {
-        addValues(schema, files, new TreeSet<>());
+        Map<String, String> above = new HashMap<>();
+        for (String file : files) {
+            List<PartitionFolder> levels = PathValues.of(file).partitions();
+            for (PartitionFolder level : levels) {
+                String first = above.computeIfAbsent(level.column(), _ -> level.toString());
+                if (!isColumn(schema, level)
+                        && levels.stream().map(String::valueOf).noneMatch(first::equals)) {
+                    throw ErrorCode.INVALID.error(
+                            "Cannot import " + file + ": its path gives another '" + level.column()
+                                    + "' than those of the other places, and a table takes no column from there. Import the folder above them.");
+                }
+            }
+        }
         String passed = files.stream()
                 .flatMap(file -> Stream.concat(
                         unknownLevels(schema, file).stream(),

@@ -148,7 +148,8 @@ public final class Values {
     private static Object parsePrimitive(Type.Primitive type, String text) {
         return switch (type) {
             case STRING -> text;
-            case LONG -> Long.valueOf(withoutZeroFraction(text)); case INT -> Integer.valueOf(withoutZeroFraction(text));
+            case LONG -> Long.valueOf(text);
+            case INT -> Integer.valueOf(text);
             case DOUBLE -> parseFloating(text, Double::valueOf);
             case FLOAT -> parseFloating(text, Float::valueOf);
             case BOOLEAN -> parseBoolean(text);
@@ -225,11 +226,6 @@ public final class Values {
             return text;
         }
         throw new IllegalArgumentException("it is not UTF-8, so its column must be binary");
-    }
-
-    /** Data frames write a column of whole numbers as 1.0 once it has a null. */
-    private static String withoutZeroFraction(String text) {
-        return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
     }
 
     /** Equal for equal values, which arrays of bytes are not. */

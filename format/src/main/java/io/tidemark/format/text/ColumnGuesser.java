@@ -15,11 +15,16 @@ public final class ColumnGuesser {
     private ColumnGuesser() {}
 
     /** A key with a fraction is text, since a later file's 1.10 must not replace this one's 1.1. */
-    public static List<ColumnDefinition> ofCsv(InputStream input, CsvOptions options, List<String> key) { CsvLines lines = new CsvLines(input, options.charset());
+    public static List<ColumnDefinition> ofCsv(InputStream input, CsvOptions options, List<String> key) {
+        CsvLines lines = new CsvLines(input, options.charset());
         CsvLines.Line header = lines.header();
         List<@Nullable TypeGuess> guesses = new ArrayList<>();
         header.cells()
-                .forEach(name -> guesses.add(name == null || name.isBlank() ? null : TypeGuess.ofCells(options.apostrophes().read(name).strip())));
+                .forEach(name -> guesses.add(
+                        name == null || name.isBlank()
+                                ? null
+                                : TypeGuess.ofCells(
+                                        options.apostrophes().read(name).strip())));
         while (lines.hasNext()) {
             CsvLines.Line line = lines.next();
             if (line.blank()) {

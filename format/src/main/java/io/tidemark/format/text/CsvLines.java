@@ -1,7 +1,5 @@
 package io.tidemark.format.text;
 
-import io.tidemark.format.schema.Values;
-import java.nio.charset.CodingErrorAction;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -9,13 +7,14 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.format.schema.Values;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -57,7 +56,12 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     CsvLines(InputStream input, Charset charset) {
         this.charset = charset;
-        BufferedReader text = new BufferedReader(new InputStreamReader(input, charset.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).onUnmappableCharacter(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNDECODED))));
+        BufferedReader text = new BufferedReader(new InputStreamReader(
+                input,
+                charset.newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                        .replaceWith(String.valueOf(UNDECODED))));
         try {
             this.separator = separatorOf(text);
         } catch (IOException e) {
@@ -93,7 +97,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
     protected @Nullable Line read() {
         try {
             return records.hasNext() ? records.next() : null;
-        
+
         } catch (CsvParseException e) {
             if (e.getCause() instanceof TidemarkException fromInput) {
                 throw fromInput;
@@ -107,8 +111,12 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
 
     private void requireDecoded(int index, String cell) {
         if (cell.indexOf(UNDECODED) >= 0 && cell.codePoints().anyMatch(point -> point == UNDECODED)) {
-            throw InputErrors.atLine(lastLine, "Field " + (index + 1) + " has '" + Values.abbreviate(cell.replace(UNDECODED, '?').replace("\0", ""))
-                    + "': it is not " + charset + ". Save the file as UTF-8, or name its charset, such as windows-1252 or utf-16.");
+            throw InputErrors.atLine(
+                    lastLine,
+                    "Field " + (index + 1) + " has '"
+                            + Values.abbreviate(cell.replace(UNDECODED, '?').replace("\0", "")) + "': it is not "
+                            + charset
+                            + ". Save the file as UTF-8, or name its charset, such as windows-1252 or utf-16.");
         }
     }
 
@@ -169,7 +177,7 @@ final class CsvLines extends Lookahead<CsvLines.Line> {
             int skipped = separator.spaced() && index > 0 && !quoted && length > 0 && text[offset] == ' ' ? 1 : 0;
             String cell = new String(text, offset + skipped, length - skipped);
             requireDecoded(index, cell);
-cells.add(cell.isEmpty() && !quoted ? null : cell);
+            cells.add(cell.isEmpty() && !quoted ? null : cell);
             quotedCells += quoted ? 1 : 0;
         }
 

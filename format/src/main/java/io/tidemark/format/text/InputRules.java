@@ -118,10 +118,12 @@ public record InputRules(
                 || !LONG_WHOLE_NUMBER.matcher(text).matches()) {
             return false;
         }
-        String nearest = type == Type.Primitive.FLOAT
-                ? Float.valueOf(text).toString()
-                : Double.valueOf(text).toString();
-        return nearest.endsWith("Infinity") || new BigDecimal(nearest).compareTo(new BigDecimal(text)) != 0;
+        boolean narrow = type == Type.Primitive.FLOAT;
+        double nearest = narrow ? Float.parseFloat(text) : Double.parseDouble(text);
+        String shortest = narrow ? Float.toString((float) nearest) : Double.toString(nearest);
+        return Double.isInfinite(nearest)
+                || Stream.of(new BigDecimal(nearest), new BigDecimal(shortest))
+                        .allMatch(kept -> kept.compareTo(new BigDecimal(text)) != 0);
     }
 
     /** For text, which takes no values from its path. {@code given} takes a column's position. */

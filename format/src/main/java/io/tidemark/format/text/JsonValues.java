@@ -60,7 +60,9 @@ public final class JsonValues {
     /** A flat value to look up; see {@link Values#parseProbe}. */
     public static @Nullable Object parseProbe(Type type, JsonNode json) {
         try (JsonParser parser = json.traverse()) {
-            return parser.nextToken() == JsonToken.VALUE_NULL ? null : Values.parseProbe(type, flatText(type, parser));
+            return parser.nextToken() == JsonToken.VALUE_NULL
+                    ? null
+                    : Values.parseProbe(type, withoutZeroFraction(type, flatText(type, parser)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -95,7 +97,7 @@ public final class JsonValues {
             }
             return fields;
         }
-        return Values.parse(type, flatText(type, json));
+        return parseFlat(type, flatText(type, json));
     }
 
     private static String flatText(Type type, JsonParser json) throws IOException {
@@ -157,7 +159,7 @@ public final class JsonValues {
 
     static @Nullable Object parseCell(Type type, String text, TextReading reading) {
         if (!type.nested()) {
-            return Values.parse(type, text);
+            return parseFlat(type, text);
         }
         String invalid = "Invalid " + Types.name(type) + " '" + Values.abbreviate(text) + "'. Write it as JSON.";
         try (JsonParser json = FACTORY.createParser(text)) {
@@ -267,5 +269,14 @@ public final class JsonValues {
         }
     }
 
-    
+    /** As {@link Values#parse}, for what a user wrote. */
+    public static Object parseFlat(Type type, String text) {
+        return Values.parse(type, withoutZeroFraction(type, text));
+    }
+
+    /** Data frames write a column of whole numbers as 1.0 once it has a null. */
+    private static String withoutZeroFraction(Type type, String text) {
+        boolean whole = type == Type.Primitive.LONG || type == Type.Primitive.INT;
+        return whole && text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+    }
 }

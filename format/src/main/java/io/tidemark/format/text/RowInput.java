@@ -1,7 +1,5 @@
 package io.tidemark.format.text;
 
-import java.util.Locale;
-import io.tidemark.format.schema.Type;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
@@ -18,6 +16,7 @@ import io.tidemark.format.parquet.TimesOfDay;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.format.schema.Type;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads users' files. Bad input throws {@code invalid} with the line and the cause, when the iterator reaches it. */
 public final class RowInput {
     /** The unit of timestamps in a column of numbers. */
-public static final String EPOCH_NANOSECONDS = "nanoseconds since 1970";
+    public static final String EPOCH_NANOSECONDS = "nanoseconds since 1970";
 
-private static final String UPLOAD = "upload.parquet";
+    private static final String UPLOAD = "upload.parquet";
     private static final long FOOTER_CACHE_BYTES = 16 << 20;
 
     private final Scheduler scheduler;
@@ -142,7 +142,9 @@ private static final String UPLOAD = "upload.parquet";
         Map<String, String> units = unitsIn(file);
         file.filledFields()
                 .filter(field -> InputRules.isTime(field.type()))
-                .filter(field -> columns.stream().anyMatch(column -> column.type() == Type.Primitive.LONG && column.name().equalsIgnoreCase(field.name())))
+                .filter(field -> columns.stream()
+                        .anyMatch(column -> column.type() == Type.Primitive.LONG
+                                && column.name().equalsIgnoreCase(field.name())))
                 .forEach(field -> units.put(field.name().toLowerCase(Locale.ROOT), EPOCH_NANOSECONDS));
         return units;
     }

@@ -40,9 +40,13 @@ class ColumnGuesserTest {
             """)
     void cellsStayTextUnlessATypeKeepsThem(String cells, String type, String typeAsKey) {
         String csv = "v\n" + cells.replace(' ', '\n');
-        assertThat(ColumnGuesser.ofCsv(stream(csv), CsvOptions.DEFAULT, List.of()).get(0).type())
+        assertThat(ColumnGuesser.ofCsv(stream(csv), CsvOptions.DEFAULT, List.of())
+                        .get(0)
+                        .type())
                 .isEqualTo(type);
-        assertThat(ColumnGuesser.ofCsv(stream(csv), CsvOptions.DEFAULT, List.of("v")).get(0).type())
+        assertThat(ColumnGuesser.ofCsv(stream(csv), CsvOptions.DEFAULT, List.of("v"))
+                        .get(0)
+                        .type())
                 .isEqualTo(typeAsKey);
     }
 

@@ -6,7 +6,6 @@ import io.tidemark.format.parquet.footer.Meaning;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Types;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The columns that hold every field of some files. Where no type holds all, the first stays and the misfit is refused later. */
 final class CommonColumns {
@@ -37,10 +37,23 @@ final class CommonColumns {
                         field -> field.name().toLowerCase(Locale.ROOT), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(versions -> column(versions.stream()
-                        .sorted(Comparator.comparing(field -> !filled.contains(field)))
-                        .toList()))
+                .map(versions -> column(deciding(versions, filled)))
                 .toList();
+    }
+
+    /** An empty struct still brings its fields. */
+    private static List<FileField> deciding(List<FileField> versions, Set<FileField> filled) {
+        return versions.stream().noneMatch(filled::contains)
+                ? versions
+                : Stream.concat(
+                                versions.stream().filter(filled::contains),
+                                versions.stream().filter(CommonColumns::hasStruct))
+                        .distinct()
+                        .toList();
+    }
+
+    private static boolean hasStruct(FileField field) {
+        return field.shape() == Shape.STRUCT || field.children().stream().anyMatch(CommonColumns::hasStruct);
     }
 
     private static Column column(List<FileField> versions) {

@@ -99,8 +99,8 @@ final class Conditions {
                     + "': it holds text, so put the value in quotes");
         }
         // JSON has no NaN or infinity.
-boolean spelt = value.size() == 1 && value.path("number").isTextual() && InputRules.isNumber(column.type());
-return JsonValues.parseProbe(column.type(), spelt ? value.get("number") : value);
+        boolean spelt = value.size() == 1 && value.path("number").isTextual() && InputRules.isNumber(column.type());
+        return JsonValues.parseProbe(column.type(), spelt ? value.get("number") : value);
     }
 
     private static Object ofBytes(Column column, byte[] bytes) {

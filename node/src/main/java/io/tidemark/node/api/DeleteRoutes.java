@@ -42,6 +42,20 @@ record DeleteRoutes(Server server) {
     private Object delete(Exchange exchange) {
         Fields request = exchange.fields(FIELDS);
         Target target = Target.of(server, exchange);
+        // The note outlasts a purge, so it has nothing of the condition's values.
+        List<?> copies = List.of("delete", request.text("request_id"), request.value("column"));
+        target.refuseIfMeantForEarlierTable(copies);
+        try {
+            return delete(request, target);
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                target.keepFromNextTable(copies);
+            }
+            throw e;
+        }
+    }
+
+    private Object delete(Fields request, Target target) {
         DeleteWhere command = parseOrReject(request, target);
         long firstSeen = Objects.requireNonNullElse(target.firstSeen(), Objects.requireNonNullElse(target.seen(), 0L));
         if (target.seen() == null) {

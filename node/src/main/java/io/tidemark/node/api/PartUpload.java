@@ -1,6 +1,5 @@
 package io.tidemark.node.api;
 
-import java.util.stream.Stream;
 import io.tidemark.core.Allowance;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapAccount;
@@ -30,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an upload into parts, within the memory that the server has for uploads. */
@@ -67,7 +67,7 @@ final class PartUpload implements Allowance {
         List<Column> columns = kind.columns(table.schema());
         String contentType = exchange.header("Content-Type").orElse("");
         MediaType format = MediaType.ofContentType(contentType);
-requireKnownParameters(contentType);
+        requireKnownParameters(contentType);
         InputRules rules = switch (format) {
             case CSV -> InputProperties.rulesOf(state);
             case ARROW -> throw MediaType.arrowAsInput();
@@ -102,8 +102,9 @@ requireKnownParameters(contentType);
                 .filter(KNOWN_PARAMETER.asMatchPredicate().negate())
                 .findFirst()
                 .ifPresent(parameter -> {
-                    throw ErrorCode.INVALID.error("Invalid parameter '" + parameter + "' of the content type: use charset,"
-                            + " empty-rows, quoted-empty, missing-columns, raw-text=true or guarded-text=true");
+                    throw ErrorCode.INVALID.error(
+                            "Invalid parameter '" + parameter + "' of the content type: use charset,"
+                                    + " empty-rows, quoted-empty, missing-columns, raw-text=true or guarded-text=true");
                 });
     }
 

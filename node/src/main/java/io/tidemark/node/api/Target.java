@@ -81,6 +81,20 @@ record Target(
         return execute(command);
     }
 
+    /** Pairs with {@link #keepFromNextTable}. */
+    void refuseIfMeantForEarlierTable(List<?> request) {
+        if (seen == null
+                && server.bareRequestsTo(table).wasMeantForAnEarlierTable(List.of(request, caller.requestTag()))) {
+            throw new LateCopies(server, table).refusalToAlter();
+        }
+    }
+
+    void keepFromNextTable(List<?> request) {
+        if (seen == null) {
+            server.bareRequestsTo(table).note(List.of(request, caller.requestTag()));
+        }
+    }
+
     static void drop(Server server, Exchange exchange) {
         if (isNamedById(exchange)) {
             Target target = of(server, exchange);

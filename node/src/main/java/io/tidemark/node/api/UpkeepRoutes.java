@@ -56,8 +56,12 @@ record UpkeepRoutes(NodeContext context, Server server) {
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
         Target target = Target.of(server, exchange);
         Reserve reserve = new Reserve(context.store(), context.scheduler());
+        Optional<?> retention = request.value("retain_seconds");
+        target.refuseIfMeantForEarlierTable(List.of("clean", retention));
         reserve.drawIfFull();
         target.execute(command);
+        // A full store has room for the note only now.
+        retention.ifPresent(_ -> target.keepFromNextTable(List.of("clean", retention)));
         reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()

@@ -55,7 +55,9 @@ record Views(Server server, boolean hasWorkers) {
                         table.leader().url().isEmpty() ? null : table.leader().url());
         view.putPOJO(
                 "guessed_columns",
-                table.following() == null ? names(InputProperties.unconfirmed(InputProperties.withAllGuesses(table))) : List.of());
+                table.following() == null
+                        ? names(InputProperties.unconfirmed(InputProperties.withAllGuesses(table)))
+                        : List.of());
         view.put(
                 "expected_columns",
                 InputProperties.expectedColumns(table.header()).orElse(null));

@@ -95,7 +95,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
         PartUpload upload = new PartUpload(exchange);
         String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units, true), kind);
         if (upload.isSparse() && state.header().level() < ReplacedValues.LEVEL_OF_THE_GUARD) {
-// This stands in for a sequencer of an earlier release. Only the commit knows of its other parts.
+            // This stands in for a sequencer of an earlier release. Only the commit knows of its other parts.
             new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
         }
         return part;

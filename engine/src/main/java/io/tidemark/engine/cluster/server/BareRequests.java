@@ -25,10 +25,26 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
      * @param indexId of the index that it has reached, or 0
      */
     public boolean mayBeLateCopy(List<?> request, long indexId, Command command) {
-        String note = "catalog/@bare/" + table.name() + "/"
-                + UUID.nameUUIDFromBytes(request.toString().getBytes(StandardCharsets.UTF_8));
+        String note = noteOf(request);
         return !store.putIfAbsent(note, sight(indexId).getBytes(StandardCharsets.UTF_8))
                 && !undoesNothingSince(new String(store.get(note), StandardCharsets.UTF_8), indexId, command);
+    }
+
+    /** For a request that may be repeated in this table, but not in the next of its name. */
+    public void note(List<?> request) {
+        store.putIfAbsent(noteOf(request), sight(0).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes nothing. */
+    public boolean wasMeantForAnEarlierTable(List<?> request) {
+        String note = noteOf(request);
+        return store.stat(note).isPresent()
+                && !new String(store.get(note), StandardCharsets.UTF_8).startsWith(subject(0));
+    }
+
+    private String noteOf(List<?> request) {
+        return "catalog/@bare/" + table.name() + "/"
+                + UUID.nameUUIDFromBytes(request.toString().getBytes(StandardCharsets.UTF_8));
     }
 
     /** Names the subject and the present instant. */
