@@ -27,4 +27,4 @@ The limit of 32 kept one table's reads from taking all of a server's places. Now
 **Cost.** Nothing while the tail fits. Beyond that, each batch of a read waits for a pass, which makes one request for each unsettled part. A server that is loading a long tail now holds its reads, where it used to send them to another server.
 
 **Tests.** `UpkeepTest.aTailThatOutgrowsItsMemoryIsReadFromTheStoreUntilAWorkerComes`, `ProgressTest.noneOfManyReadsIsRefusedWhileABacklogDrains`, `TailSearchTest` and `HttpServerTest.readsThatWaitForABacklogLeaveTheirPlacesAndMemoryToOthers`.
-The first three used to demand the refusals. The mutation is `stored-tail`.
+The first three used to demand the refusals. `ProgressTest.lookupsAreExactThoughNoTermSettlesAnything` takes the place of the script. The mutation is `stored-tail`.

@@ -7,3 +7,5 @@
 **Fix.** It needs only their ids, and goes through the files without keeping them. While it waits for debt or for a file that is behind, it looks at those files alone. The same table then had its 160 duplicates counted a second after the index was ready.
 
 **Cost.** A few passes over the file list, once for each such index, and some tens of bytes a file while the count runs.
+
+**Test.** `ManyFilesTest.everyCommandWorksInASmallHeap`.

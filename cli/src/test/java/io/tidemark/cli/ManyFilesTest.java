@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.node.local.ClusterOptions;
@@ -8,6 +9,7 @@ import io.tidemark.node.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,10 @@ class ManyFilesTest {
         ok("index create t day --name slow --max-rows-per-second 1 --detach");
         ok("index limit t slow 2");
         ok("index abort t slow");
+        ok("index create t day,id --name key");
+        await().atMost(Duration.ofMinutes(3))
+                .until(() -> ok("index status t key --json").json().hasNonNull("duplicate_keys"));
+        ok("index drop t key");
         ok("index create t id");
         assertThat(shell.rows("lookup t id 0 1")).hasSize(DAYS);
         ok("lookup t id 2");

@@ -95,6 +95,35 @@ class ProgressTest {
     }
 
     @Test
+    void lookupsAreExactThoughNoTermSettlesAnything() {
+        Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL, story -> {
+            story.write(row(-2, "old"), row(-1, "old"));
+            story.build(Layout.HASH, "id");
+            story.build(Layout.SORTED, "tag");
+            List<Machine> workers = story.cluster.machines().stream()
+                    .filter(machine -> !story.cluster.servers().contains(machine))
+                    .toList();
+            workers.forEach(Machine::crash);
+            for (int term = 0; term < 4; term++) {
+                Machine sequencer = story.cluster.sequencer();
+                sequencer.crash();
+                sequencer.restart();
+                story.await("a commit of the next term", () -> Client.succeeds(() -> story.write(rows(0, 10))));
+            }
+            long replaced = story.write(row(-1, "new"));
+            story.delete(-2);
+
+            assertThat(story.equalTo("id", 7)).containsExactly(7);
+            assertThat(story.equalTo("id", -2)).isEmpty();
+            assertThat(story.equalTo("tag", "old")).isEmpty();
+            assertThat(story.equalTo("tag", "new")).containsExactly(-1);
+            assertThat(story.equalToAt(replaced, "tag", "old")).containsExactly(-2);
+            assertThat(story.state().tail().keyCount()).isGreaterThan(40);
+            workers.forEach(Machine::restart);
+        });
+    }
+
+    @Test
     void termsThatFinishNoRoundMakeTheNextSmallerEvenIfAReaderAsksForIt() {
         Settings settings = NO_UPKEEP.with(Map.of("tail_heap_keys", "20"));
         Story.tell(1, TAGGED, Retention.DEFAULT, settings, story -> {
