@@ -74,7 +74,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class StoredTableTest {
     private static final Path FOLDERS = Path.of("src/test/resources").toAbsolutePath();
-    private static final String NEWEST = "format-9";
+    private static final String NEWEST = "format-10";
     private static final String FACTS = "facts.properties";
     private static final String TABLE = "parcels";
     private static final String URL = "server";
@@ -120,6 +120,7 @@ class StoredTableTest {
                 "format-6",
                 "format-7",
                 "format-8",
+                "format-9",
                 NEWEST
             })
     void opensFromItsCheckpoint(String format) throws IOException {
@@ -127,13 +128,24 @@ class StoredTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5", "format-6", "format-7", "format-8", NEWEST})
+    @ValueSource(
+            strings = {
+                "format-2",
+                "format-3",
+                "format-4",
+                "format-5",
+                "format-6",
+                "format-7",
+                "format-8",
+                "format-9",
+                NEWEST
+            })
     void opensFromItsLogAlone(String format) throws IOException {
         readAndWrite(load(format, location -> !location.contains("/checkpoints/")));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-8", NEWEST})
+    @ValueSource(strings = {"format-8", "format-9", NEWEST})
     void keepsWhatLevel4HasAdded(String format) throws IOException {
         Properties facts = load(format, location -> true);
         assertThat(server.table(TABLE).files().everyPage()).isNotEmpty();
@@ -154,6 +166,16 @@ class StoredTableTest {
                         .filter(row -> "P1".equals(row[1]))
                         .map(row -> new Object[] {row[0], row[2], row[3]})
                         .toList());
+    }
+
+    @Test
+    void keepsWhatLevel5HasAdded() throws IOException {
+        Properties facts = load(NEWEST, location -> true);
+        assertThat(server.table(TABLE).header().level()).isEqualTo(5);
+        assertThat(server.table(TABLE).files().everyPage()).anyMatch(page -> page.removals() != null);
+        start();
+
+        assertAnswers(STEPS - 1, Long.parseLong(facts.getProperty("deletion")), true);
     }
 
     @Test
@@ -283,11 +305,7 @@ class StoredTableTest {
             }
         }
 
-        long deletion = server.execute(
-                        TABLE,
-                        DeleteWhere.of(server.table(TABLE), "deletion", "id", _ -> Condition.equalTo(DELETED_ID)))
-                .instant();
-        facts.setProperty("deletion", Long.toString(deletion));
+        facts.setProperty("deletion", Long.toString(deleteARowAndPackedFiles()));
         await().until(() -> server.table(TABLE).files().everyPage().findAny().isPresent());
         facts.setProperty("ids", snapshotIds().toString());
         facts.setProperty("part", upload(STEPS));
@@ -295,6 +313,22 @@ class StoredTableTest {
         log.writeCheckpoint(new Timeline(log, scheduler).fresh());
         stop();
         return facts;
+    }
+
+    private long deleteARowAndPackedFiles() {
+        List<Object[]> doomed = new ArrayList<>(List.<Object[]>of(new Object[] {DELETED_ID}));
+        long firstFile = server.table(TABLE).files().nextId();
+        for (long id = 1000; id < 1012; id += 2) {
+            Iterator<Object[]> rows = List.<Object[]>of(row(id, 0)).iterator();
+            commit(
+                    "doomed" + id,
+                    new PartWriter(store, scheduler).write(server.table(TABLE).spec(), PartKind.ROWS, rows));
+            doomed.add(new Object[] {id});
+        }
+        await().until(() -> !server.table(TABLE).files().loose().containsKey(firstFile));
+        return server.execute(
+                        TABLE, DeleteWhere.of(server.table(TABLE), "deletion", "id", _ -> new Condition.In(doomed)))
+                .instant();
     }
 
     private void archiveAReceipt() {
