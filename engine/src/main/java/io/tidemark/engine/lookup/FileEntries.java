@@ -4,6 +4,7 @@ import io.tidemark.core.Allowance;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.HeapAccount;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
@@ -151,11 +152,13 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     void scan(ParquetSource file, UnaryOperator<KeyScan> options, ObjIntConsumer<KeyBatch> use) {
         Scheduler scheduler = readers.scheduler();
         long startNanos = scheduler.nanoTime();
+        // A scan that needs more than the account has would wait for ever. With this much it runs alone.
+        long mostBytes = scheduler.heap().sizeOf(HeapAccount.ALL) / 3;
         int[] rowsDone = {0};
         while (true) {
             try (ReadRoom room = ReadRoom.frugalIn(scheduler.heap())) {
                 options.apply(terms.scan(readers.parquet().open(file), carried))
-                        .countedIn(room)
+                        .countedIn(bytes -> room.take(Math.min(bytes, mostBytes - room.ownBytes())))
                         .run(rowsDone[0], Integer.MAX_VALUE, batch -> {
                             use.accept(batch, rowsDone[0]);
                             rowsDone[0] += batch.rows();
