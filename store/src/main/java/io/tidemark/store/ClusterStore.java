@@ -238,6 +238,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public void prepareForLogs(List<String> unusedKeys, Scheduler scheduler) {
+        log.prepareForLogs(unusedKeys, scheduler);
+    }
+
+    @Override
     public Upload upload(String location) {
         return used(location).upload(location);
     }
