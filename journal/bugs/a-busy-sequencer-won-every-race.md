@@ -14,7 +14,7 @@ The request is an empty object beside the claims, which earlier releases ignore.
 
 My first version asked only if the time was up before it read the log. That reading chases a growing log, so the time ran out during it, and the successor lost four races in every round without asking. Now growth always puts a fence off until the request has been made.
 
-**Result.** The script's commit took 7.4 s.
+**Result.** The script's commit took 7.4 s, and 9.0 s while three clusters shared three cores.
 
 **Cost.** A sequencer that writes more than one slot a second makes up to three more HEAD requests a second, which nothing waits for. A successor that dies after asking holds commits for 2 s.
 

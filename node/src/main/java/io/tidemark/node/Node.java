@@ -49,6 +49,7 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Reserve;
 import io.tidemark.store.StoreProbe;
 import io.tidemark.store.cache.DiskCache;
+import io.tidemark.store.cache.LastReads;
 import io.tidemark.store.wrapper.CountingStore;
 import io.tidemark.store.wrapper.DelayedStore;
 import io.tidemark.store.wrapper.HedgedStore;
@@ -200,6 +201,8 @@ public final class Node implements AutoCloseable {
         ObjectStore store = direct;
         if (remote && options.role.serves()) {
             store = new HedgedStore(counted, scheduler);
+        } else if (options.role.serves()) {
+            store = new LastReads(direct, Runtime.getRuntime().maxMemory() / 128, scheduler);
         }
         UnaryOperator<ObjectStore> forWorkersReads = UnaryOperator.identity();
         if (remote && options.dir != null && options.diskCacheBytes() > 0) {
