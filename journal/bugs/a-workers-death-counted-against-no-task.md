@@ -12,3 +12,5 @@ Jobs make a failed task anew, so its like in that table fail at once for ten min
 **What remains.** The count is in the sequencer's memory. A node of both roles that dies of a task of its own table forgets it.
 
 **Tests.** `OddWorkerTest.aTaskThatEndsEachOfItsWorkersFailsAndItsLikeAreHeldBack` and `aWorkerThatWasOnlySilentCountsAgainstNoTask`.
+
+**A bug of the fix.** A tester of it saw six orderly stops under one long task ban that task, as spot machines would. A worker that is asked to stop now tells the servers whose tasks it has, and its silence counts against none. The test is `OddWorkerTest.workersThatAreStoppedCountAgainstNoTask`. Six kills for other reasons under one task still count.

@@ -190,6 +190,12 @@ public final class TaskBoard implements StoreQueues.Workers {
                 : lease.ticket().task();
     }
 
+    public synchronized void noteStopping(String worker) {
+        if (seats.get(worker) instanceof WorkerState seat) {
+            seat.wasStopped = true;
+        }
+    }
+
     public void report(Message.Report report) {
         Ticket ticket;
         Result result = report.result();
@@ -254,7 +260,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 for (long id : List.copyOf(seat.leases.keySet())) {
                     Ticket ticket = giveUp(seat, id);
-                    if (casualties.diedUnder(ticket, seat.worker, now)) {
+                    if (!seat.wasStopped && casualties.diedUnder(ticket, seat.worker, now)) {
                         banned.add(ticket);
                     }
                 }

@@ -32,6 +32,7 @@ final class WorkerState {
     String url;
 
     long heardNanos;
+    boolean wasStopped;
     long restUntilNanos;
     /** Writes read it without the board. */
     volatile long toldToStandUntilNanos;

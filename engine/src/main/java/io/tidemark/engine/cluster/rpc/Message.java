@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Message.Announce.class),
     @JsonSubTypes.Type(Message.Seal.class),
     @JsonSubTypes.Type(Message.Poll.class),
-    @JsonSubTypes.Type(Message.Report.class)
+    @JsonSubTypes.Type(Message.Report.class),
+    @JsonSubTypes.Type(Message.Stopping.class)
 })
 public sealed interface Message {
     /** Runs a command if the receiver is the table's sequencer. */
@@ -118,6 +119,10 @@ public sealed interface Message {
             @Nullable String url) implements Message {}
 
     record Report(String worker, long task, Result result) implements Message {}
+
+    /** The worker was asked to stop, so its silence is no fault of its tasks. */
+    @Since(5)
+    record Stopping(String worker) implements Message {}
 
     /**
      * @param commitsPerSecond the ingest that requests should leave room for, if there are no rooms

@@ -447,6 +447,10 @@ public final class Server implements AutoCloseable {
                         ? reply
                         : reply.with(queues.rooms());
             }
+            case Message.Stopping stopping -> {
+                host.board().noteStopping(stopping.worker());
+                yield true;
+            }
             case Message.Report report -> {
                 Message.Report heard = MissingFileCheck.at(report, host.node().store());
                 host.board().report(OutputCheck.at(heard, host.board(), host.node()));

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ServerLink {
     private static final Duration CALL_TIMEOUT = TaskBoard.POLL_WAIT.multipliedBy(3);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+    private static final Duration LAST_CALL_TIMEOUT = Duration.ofMillis(500);
     private static final Duration SLOT_WAIT = Duration.ofMillis(20);
     private static final int REPORT_ATTEMPTS = 8;
 
@@ -71,6 +72,19 @@ final class ServerLink {
     boolean retireUnlessIn(List<String> urls) {
         listed = urls.contains(url);
         return !listed;
+    }
+
+    /** Returns whether the server has heard it. One of an earlier release refuses it, and counts no deaths anyway. */
+    boolean announceStop() {
+        try {
+            return new Message.Stopping(worker).send(node.transport(), url, LAST_CALL_TIMEOUT, Boolean.class);
+        } catch (TidemarkException unheard) {
+            return false;
+        }
+    }
+
+    boolean hasTasks() {
+        return !unreported.isEmpty();
     }
 
     private void poll() {

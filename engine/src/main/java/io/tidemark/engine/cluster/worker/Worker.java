@@ -1,5 +1,6 @@
 package io.tidemark.engine.cluster.worker;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -28,7 +29,7 @@ public final class Worker implements AutoCloseable {
     private final Lifetime lifetime;
     private final Lanes lanes;
     private final AtomicInteger busySlots = new AtomicInteger();
-    private final Map<String, ServerLink> links = new TreeMap<>();
+    private final Map<String, ServerLink> links = new ConcurrentSkipListMap<>();
 
     public Worker(NodeContext node, String name, int slots) {
         this(node, name, slots, node.scheduler(), UnaryOperator.identity());
@@ -70,7 +71,9 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
+        List<ServerLink> busy = links.values().stream().filter(ServerLink::hasTasks).toList();
         lifetime.end();
+        node.scheduler().map(busy, busy.size(), ServerLink::announceStop);
     }
 
     private void findServers() {

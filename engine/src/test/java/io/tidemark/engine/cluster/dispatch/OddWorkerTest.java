@@ -85,6 +85,18 @@ class OddWorkerTest {
         assertThat(task.join().failure()).isNull();
     }
 
+    @Test
+    void workersThatAreStoppedCountAgainstNoTask() {
+        CompletableFuture<Result> task = submit();
+        for (int i = 0; i < 3 * Casualties.MOST_DEATHS; i++) {
+            assertThat(poll("spot-" + i)).hasSize(1);
+            board.noteStopping("spot-" + i);
+            pass(Duration.ofSeconds(5));
+        }
+        assertThat(work("last", null)).isOne();
+        assertThat(task.join().failure()).isNull();
+    }
+
     /** A new worker starts every few seconds, and dies of any task. */
     private int deathsWithin(Duration time) {
         int deaths = 0;
