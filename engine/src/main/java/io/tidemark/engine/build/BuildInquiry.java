@@ -101,7 +101,8 @@ final class BuildInquiry {
 
     private boolean confirm(ParquetSource file, DamagedObjectException damage) {
         if (isLost(file)) {
-            // Cleanup may have taken the file meanwhile.
+            // Its source or cleanup may have taken the file meanwhile.
+            term.lostFiles().explain(file.location());
             return term.confirmedState()
                     .retainedLives(file.location())
                     .anyMatch(retained -> retained.source().equals(file));

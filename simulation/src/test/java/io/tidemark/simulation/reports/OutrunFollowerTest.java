@@ -4,19 +4,24 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.lookup.ReadOptions;
+import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Cluster;
 import io.tidemark.simulation.model.Reply;
 import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -66,6 +71,42 @@ class OutrunFollowerTest {
 
             assertFollowsTheLast(4, story);
             lost.release();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aFileThatExpiresJustAfterAWorkersFalseReportFailsNoBuild(int beforeServersRead) {
+        tell((story, writer) -> {
+            Runnable rollBack = writer.appendForNow();
+            story.client.execute(new FollowCommand.CatchUp());
+            String file = story.state()
+                    .files()
+                    .newestFirst()
+                    .findFirst()
+                    .orElseThrow()
+                    .source()
+                    .location();
+            rollBack.run();
+            story.client.execute(new FollowCommand.CatchUp());
+            story.cluster
+                    .faults()
+                    .refuse(
+                            Story.workerReads(file),
+                            _ -> new DamagedObjectException(file, "it has changed"),
+                            Duration.ofHours(1));
+            AtomicInteger reads = new AtomicInteger();
+            Hold serversOwnRead = story.hold(call -> call.from().startsWith("server")
+                    && call.subject().equals(file)
+                    && reads.incrementAndGet() == beforeServersRead);
+            story.plan(Layout.SORTED, "leg");
+            story.reach(serversOwnRead);
+
+            story.cluster.source().expireAllBut(1);
+            serversOwnRead.release();
+
+            story.awaitIndexes();
+            assertThat(story.state().indexes().values()).allMatch(Index::ready);
         });
     }
 

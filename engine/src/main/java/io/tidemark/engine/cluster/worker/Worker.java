@@ -1,6 +1,5 @@
 package io.tidemark.engine.cluster.worker;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import io.tidemark.core.Scheduler;
 import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
@@ -12,7 +11,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
@@ -71,7 +70,8 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        List<ServerLink> busy = links.values().stream().filter(ServerLink::hasTasks).toList();
+        List<ServerLink> busy =
+                links.values().stream().filter(ServerLink::hasTasks).toList();
         lifetime.end();
         node.scheduler().map(busy, busy.size(), ServerLink::announceStop);
     }
