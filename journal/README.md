@@ -52,8 +52,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A build took the only slot](bugs/a-build-took-the-only-slot.md)
 - [A cached shard got a healthy worker set aside](bugs/a-cached-shard-got-a-healthy-worker-set-aside.md)
 - [A limit did not slow a running build](bugs/a-limit-did-not-slow-a-running-build.md)
+- [A list of over 64 MiB of keys stopped its index](bugs/a-long-list-stopped-its-index.md)
 - [A lost store set a build's progress back](bugs/a-lost-store-set-a-builds-progress-back.md)
 - [A limit that was adjusted often stopped a build](bugs/a-wavering-limit-stopped-a-build.md)
+- [Builds held memory that was in no account](bugs/builds-held-memory-in-no-account.md)
+- [The duplicate keys of a huge table were never counted](bugs/duplicates-of-a-huge-table-were-never-counted.md)
+- [An object that was throttled for good was waited for without end](bugs/endless-throttling-was-waited-for.md)
 - [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
@@ -83,9 +87,11 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A drop forgot its last requests, and a fast clock forgot them all](bugs/a-drop-forgot-its-last-requests.md)
 - [A drop saves no request ids if all of a table's receipts are archived](bugs/a-drop-saves-no-requests-if-all-receipts-are-archived.md)
 - [A dropped table acknowledged its successor's commit](bugs/a-dropped-table-acknowledged-its-successors-commit.md)
+- [A half-closing client could not mend a commit](bugs/a-half-closing-client-could-not-mend-a-commit.md)
 - [A half-closing client gets 503 after a rejection](bugs/a-half-closing-client-gets-503.md)
 - [A jumping clock forgot a dropped table's requests](bugs/a-jumping-clock-forgot-a-dropped-tables-requests.md)
 - [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
+- [A late copy of a request with no header put a setting back](bugs/a-late-bare-request-put-a-setting-back.md)
 - [A late copy of a request with no header undid a drop or a rejection](bugs/a-late-bare-request-undid-a-drop.md)
 - [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)
 - [A late creation outlasted 16 tables of its name](bugs/a-late-creation-outlasted-16-tables.md)
@@ -102,7 +108,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A repeated drop took a newer index](bugs/a-repeated-drop-took-a-newer-index.md)
 - [A retry was refused as a late copy while its first copy could still commit](bugs/a-retry-was-called-a-late-copy.md)
 - [A table existed and was not listed](bugs/a-table-existed-and-was-not-listed.md)
+- [An earlier restore excused a lost witness](bugs/an-earlier-restore-excused-a-lost-witness.md)
+- [A part that was never committed fixed a unit](bugs/an-uncommitted-part-fixed-a-unit.md)
 - [An upload outlived the ids that it used](bugs/an-upload-outlived-the-ids-that-it-used.md)
+- [An upload refused what its commit would take](bugs/an-upload-refused-what-its-commit-would-take.md)
 - [Commands guessed their outcome](bugs/commands-guessed-their-outcome.md)
 - [Empty replies of type HTML stopped every write](bugs/empty-replies-of-type-html-stopped-writes.md)
 - [One instant named two tables](bugs/one-instant-named-two-tables.md)
@@ -127,9 +136,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A backlog of keys had reads refused](bugs/a-backlog-had-reads-refused.md)
 - [A follower of a keyed table had no past](bugs/a-follower-of-a-keyed-table-had-no-past.md)
 - [A worker that hung on its range stopped settling](bugs/a-hung-keeper-stopped-settling.md)
+- [A null key could not be deleted](bugs/a-null-key-could-not-be-deleted.md)
 - [An incremental scan of exactly one upsert was empty](bugs/a-scan-of-one-upsert-was-empty.md)
+- [A table of many files was never settled](bugs/a-table-of-many-files-was-never-settled.md)
 - [A waiting read did not hurry a backlog](bugs/a-waiting-read-did-not-hurry-a-backlog.md)
 - [Compaction could add debt](bugs/compaction-added-debt.md)
 - [Duplicate keys were counted before earlier writes were settled](bugs/duplicates-were-counted-before-settling.md)
@@ -154,19 +166,31 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A large count waited a second for a frozen sequencer](bugs/a-count-waited-for-a-frozen-sequencer.md)
 - [A covered lookup of many values in address order read data files](bugs/a-covered-list-by-address-read-data.md)
 - [A covered lookup in address order read data files](bugs/a-covered-lookup-by-address-read-data.md)
+- [A folder's rows were in no cache](bugs/a-folders-rows-were-in-no-cache.md)
 - [A frequent value in index order took quadratic time](bugs/a-frequent-value-in-order-was-quadratic.md)
 - [A lookup dropped a column of its file of values](bugs/a-lookup-dropped-a-column-of-its-values.md)
 - [A lookup failed on a run that it had just had discarded](bugs/a-lookup-failed-on-a-run-that-it-had-discarded.md)
+- [A lookup passed over a misspelt column](bugs/a-lookup-passed-over-a-misspelt-column.md)
 - [A panel outlived its end](bugs/a-panel-outlived-its-end.md)
 - [A read by time reached the next table of its name](bugs/a-read-by-time-reached-the-next-table.md)
 - [A read by time went by the wrong clock](bugs/a-read-by-time-went-by-the-wrong-clock.md)
+- [A scan could not name 300 columns](bugs/a-scan-could-not-name-300-columns.md)
 - [One slow reader of a scan got other clients' lookups refused](bugs/a-slow-scan-got-lookups-refused.md)
 - [A slower clock changed a read by time](bugs/a-slower-clock-changed-a-read-by-time.md)
+- [A used index was called unused](bugs/a-used-index-was-called-unused.md)
 - [An added column ended a resumed read](bugs/an-added-column-ended-a-resumed-read.md)
+- [An Arrow read outlived its caller](bugs/an-arrow-read-outlived-its-caller.md)
 - [An empty reply counted as done, and a gateway's 404 as absent](bugs/an-empty-reply-counted-as-done.md)
 - [An error was read as a row](bugs/an-error-was-read-as-a-row.md)
 - [Bytes were looked up as their Base64](bugs/bytes-were-looked-up-as-their-base64.md)
+- [Lookups failed while a shard was rebuilt](bugs/lookups-failed-while-a-shard-was-rebuilt.md)
 - [One time gave two instants](bugs/one-time-gave-two-instants.md)
+- [One unreadable value failed all lookups of its index](bugs/one-unreadable-value-failed-all-lookups.md)
+- [Python looked NaN up as text](bugs/python-looked-nan-up-as-text.md)
+- [Reads of known instants ended in an outage](bugs/reads-of-known-instants-ended-in-an-outage.md)
+- [Reads that no clock can guard](bugs/reads-that-no-clock-can-guard.md)
+- [Scans of debt claimed no memory, and kept their turn](bugs/scans-of-debt-claimed-nothing-and-kept-their-turn.md)
+- [Shared work ended with one request](bugs/shared-work-ended-with-one-request.md)
 - [Repeated takeovers had reads refused](bugs/takeovers-had-reads-refused.md)
 - [Reads that waited for settling took every place of a server](bugs/waiting-reads-took-every-place.md)
 
@@ -199,16 +223,25 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A read of the latest was expired](bugs/a-read-of-the-latest-was-expired.md)
 - [A read token was told a catalog's password](bugs/a-read-token-was-told-a-catalogs-password.md)
 - [A replaced source failed its indexes for good](bugs/a-replaced-source-failed-its-indexes.md)
+- [A restore gave nulls in converted files](bugs/a-restore-gave-nulls-in-converted-files.md)
 - [Time travel lost rows after a partition column was retyped](bugs/a-retyped-partition-column-lost-rows.md)
 - [A reused path kept its old entries](bugs/a-reused-path-kept-its-old-entries.md)
+- [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
+- [An older Delta table confused two spellings](bugs/an-older-delta-table-confused-two-spellings.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
+- [Builds on followed tables hung or were refused](bugs/builds-on-followed-tables-hung-or-were-refused.md)
 - [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
+- [Following stopped on ordinary tables](bugs/following-stopped-on-ordinary-tables.md)
+- [Moving twins undid a follower's deletes](bugs/moving-twins-undid-a-followers-deletes.md)
+- [One file of equality deletes exhausted every worker](bugs/one-file-of-equality-deletes-exhausted-every-worker.md)
+- [One lost request held a followed table's reads after an outage](bugs/one-lost-request-held-a-followed-tables-reads.md)
 - [One vacuumed file expired whole versions](bugs/one-vacuumed-file-expired-whole-versions.md)
 - [Ordinary changes stopped following or planning for good](bugs/ordinary-changes-stopped-following.md)
 - [Readers of manifests got a replaced row back](bugs/readers-of-manifests-got-a-replaced-row-back.md)
 - [A repair missed the files that the source had cleaned up](bugs/repair-missed-files-that-the-source-had-cleaned.md)
+- [Sound snapshots expired with a faulty one](bugs/sound-snapshots-expired-with-a-faulty-one.md)
 
 ## Iceberg clients and connectors
 
@@ -235,19 +268,23 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Spark's cached table lacked a partition spec](bugs/a-cached-table-lacked-a-spec.md)
 - [A changelog from before the listed commits was empty](bugs/a-changelog-before-the-cut-was-empty.md)
 - [A changelog left out a deletion of whole files](bugs/a-changelog-left-out-a-deletion.md)
+- [A changelog that ended before the listed commits was empty](bugs/a-changelog-that-ended-before-the-cut-was-empty.md)
 - [A client deleted the files of its commit](bugs/a-client-deleted-the-files-of-its-commit.md)
 - [A client denied the table that it had made through a server of 0.3.0](bugs/a-client-denied-its-own-table.md)
 - [A cut manifest list of an earlier snapshot gave an empty table](bugs/a-cut-list-of-an-earlier-snapshot-was-empty.md)
+- [A Delta plan did not prove its commit](bugs/a-delta-plan-did-not-prove-its-commit.md)
 - [An imported file can change after its plan](bugs/a-file-can-change-after-its-plan.md)
 - [A filter on the greatest float found nothing](bugs/a-filter-on-the-greatest-float-found-nothing.md)
 - [A first plan failed on a stopping server](bugs/a-first-plan-failed-on-a-stopping-server.md)
 - [A frozen server holds a stream for 10 s](bugs/a-frozen-server-holds-a-stream.md)
 - [A large Iceberg commit was not copied](bugs/a-large-iceberg-commit-was-not-copied.md)
+- [A late reply hid a statement's scan](bugs/a-late-reply-hid-a-statements-scan.md)
 - [A limited admin changed other namespaces](bugs/a-limited-admin-changed-other-namespaces.md)
 - [A partition of NaN could not be planned](bugs/a-nan-partition-could-not-be-planned.md)
 - [A new handle had another table's cookies](bugs/a-new-handle-had-another-tables-cookies.md)
 - [A plan reused a delete file after a repair](bugs/a-plan-reused-a-delete-file-after-a-repair.md)
 - [A planned scan was newer than its handle](bugs/a-planned-scan-was-newer-than-its-handle.md)
+- [A plan's copy needed a store that was away](bugs/a-plans-copy-needed-a-store-that-was-away.md)
 - [A quiet table ended a Spark stream](bugs/a-quiet-table-ended-a-spark-stream.md)
 - [A renamed column failed or lost rows in plans](bugs/a-renamed-column-lost-rows-in-plans.md)
 - [A reply that was cut in its headers counted as whole](bugs/a-reply-cut-in-its-headers-counted-as-whole.md)
@@ -257,6 +294,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A staged creation's files stayed for ever](bugs/a-staged-creations-files-stayed.md)
 - [The old versions of a staged creation's files stayed](bugs/a-staged-creations-old-versions-stayed.md)
 - [A statement brought back a row that was deleted while it ran](bugs/a-statement-brought-back-a-deleted-row.md)
+- [A statement passed a deletion that came after its last check](bugs/a-statement-passed-a-late-deletion.md)
 - [A stream from a shared time skipped commits](bugs/a-stream-from-a-shared-time-skipped-commits.md)
 - [A stream was told to purge again](bugs/a-stream-was-told-to-purge-again.md)
 - [A time gave an unpublished snapshot](bugs/a-time-gave-an-unpublished-snapshot.md)
@@ -272,12 +310,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An old cookie hid the answer to a challenge](bugs/an-old-cookie-hid-the-answer-to-a-challenge.md)
 - [An unreported scan let an insert replace a newer row](bugs/an-unreported-scan-let-an-insert-replace-a-row.md)
 - [An Iceberg table with both zeros in one partition was refused](bugs/both-zeros-in-one-partition.md)
+- [Cookies of remade tables locked a client out](bugs/cookies-of-remade-tables-locked-a-client-out.md)
 - [`CREATE TABLE AS` dropped the period of erasure](bugs/create-table-as-dropped-the-period-of-erasure.md)
 - [Engines read a file in their own ways](bugs/engines-read-a-file-in-their-own-ways.md)
 - [`export` called a sound table damaged](bugs/export-called-a-sound-table-damaged.md)
 - [An export failed on a deleted row](bugs/export-failed-on-a-deleted-row.md)
 - [Export gave wrong rows with status 0](bugs/export-gave-wrong-rows-with-status-0.md)
 - [False bounds made a client skip rows](bugs/false-bounds-made-a-client-skip-rows.md)
+- [Faults of stock clients that no request shows](bugs/faults-of-clients-that-no-request-shows.md)
 - [Files under an Iceberg table's data path were imported as they lay](bugs/files-under-an-iceberg-data-path-were-imported.md)
 - [Flink dropped -0.0 in a followed table](bugs/flink-dropped-a-followed-negative-zero.md)
 - [Flink dropped -0.0](bugs/flink-dropped-negative-zero.md)
@@ -294,12 +334,18 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Time travel missed infinities once a float's name belonged to a double](bugs/infinities-were-missed-once-a-name-was-used-again.md)
 - [Iceberg Java missed rows by manifests](bugs/java-missed-rows-by-manifests.md)
 - [Manifests named instants as snapshots](bugs/manifests-named-instants-as-snapshots.md)
+- [Three readers got wrong rows where copies were affordable](bugs/more-readers-get-copies.md)
 - [One appended NaN blocked a table](bugs/one-appended-nan-blocked-a-table.md)
+- [One refusal let another statement pass](bugs/one-refusal-let-another-statement-pass.md)
 - [Plans got 500 from a server that was merely away](bugs/plans-got-500-from-a-server-that-was-away.md)
+- [Plans left threads while a catalog hung](bugs/plans-left-threads-while-a-catalog-hung.md)
 - [Plans of a followed table missed rows](bugs/plans-of-a-followed-table-missed-rows.md)
+- [Polars applied position deletes to other files](bugs/polars-applied-deletes-to-other-files.md)
 - [Polars failed on a shared delete file](bugs/polars-failed-on-a-shared-delete-file.md)
 - [Polars failed on any filter](bugs/polars-failed-on-any-filter.md)
+- [PyIceberg could not list the entry of a delete file](bugs/pyiceberg-could-not-list-a-delete-file.md)
 - [PyIceberg missed a NaN by manifests](bugs/pyiceberg-missed-a-nan-by-manifests.md)
+- [PyIceberg missed a followed table's NaN and zeros](bugs/pyiceberg-missed-followed-nan-and-zeros.md)
 - [PyIceberg skipped a row group of zeros](bugs/pyiceberg-skipped-a-row-group-of-zeros.md)
 - [PyIceberg's infinite literal was refused](bugs/pyicebergs-infinite-literal-was-refused.md)
 - [PyIceberg's overwrite of a path's 0 only appended](bugs/pyicebergs-overwrite-only-appended.md)
@@ -308,18 +354,23 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Repair failed on a table that Iceberg cannot describe](bugs/repair-failed-where-iceberg-has-no-view.md)
 - [Row lineage has no place in a plan](bugs/row-lineage-has-no-place-in-a-plan.md)
 - [A table that was made again or restored reused snapshot ids](bugs/snapshot-ids-came-again.md)
+- [Snapshots' own times led into a lost time](bugs/snapshot-times-led-into-a-lost-time.md)
 - [Spark missed a negative zero in a path](bugs/spark-missed-a-negative-zero-in-a-path.md)
 - [Spark took a linked file for a pruned one](bugs/spark-took-a-linked-file-for-pruned.md)
 - [Spark's extension changed values in a user's Delta table](bugs/sparks-extension-changed-a-users-delta-table.md)
 - [Spark's functions saw that an index's rows come in other partitions](bugs/sparks-functions-saw-an-indexs-partitions.md)
 - [Spark's infinite literal failed](bugs/sparks-infinite-literal-failed.md)
+- [Spark's other thread hid an unreported scan](bugs/sparks-other-thread-hid-an-unreported-scan.md)
 - [Spark's purge deleted a followed table's source](bugs/sparks-purge-deleted-a-followed-source.md)
+- [Statements whose reads leave no trace](bugs/statements-whose-reads-leave-no-trace.md)
 - [Stock readers took values from damaged pages](bugs/stock-readers-took-values-from-damaged-pages.md)
+- [The generic reader missed -0.0](bugs/the-generic-reader-missed-negative-zero.md)
 - [The guard against an Iceberg table's data folder had gaps](bugs/the-guard-of-iceberg-folders-had-gaps.md)
 - [Time travel lost the guards of a renamed column](bugs/time-travel-lost-the-guards-of-a-renamed-column.md)
 - [A filter on an earlier snapshot met today's partitions](bugs/time-travel-met-todays-partitions.md)
 - [Trino's insert starved on a busy table](bugs/trinos-insert-starved-on-a-busy-table.md)
 - [Trino's plugin gave a struct of nulls for a null](bugs/trinos-plugin-gave-a-struct-of-nulls.md)
+- [Trino's plugin hid a read](bugs/trinos-plugin-hid-a-read.md)
 - [Trino's removal of orphans deleted live files](bugs/trinos-removal-of-orphans-deleted-live-files.md)
 
 ## Imports, input and output
@@ -340,6 +391,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [007 replaced 7 in an imported table](bugs/007-replaced-7-in-an-imported-table.md)
 - [A broken page of numbers was imported](bugs/a-broken-page-of-numbers-was-imported.md)
 - [A column of doubles was guessed as text](bugs/a-column-of-doubles-was-guessed-as-text.md)
+- [A column with no value refused a folder](bugs/a-column-with-no-value-refused-a-folder.md)
 - [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
 - [A flipped bit in an imported file gave another value](bugs/a-flipped-bit-in-an-import-gave-another-value.md)
 - [A float condition was rounded](bugs/a-float-condition-was-rounded.md)
@@ -350,6 +402,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A CSV row that waited for its header was not counted](bugs/a-held-csv-row-was-not-counted.md)
 - [A large import still holds commits](bugs/a-large-import-still-holds-commits.md)
 - [A later part of a commit wiped an earlier one](bugs/a-later-part-wiped-an-earlier-one.md)
+- [A limited token read a dropped table's file](bugs/a-limited-token-read-a-dropped-tables-file.md)
 - [A long imported key could not be deleted](bugs/a-long-imported-key-could-not-be-deleted.md)
 - [A map lost the entries of a repeated key](bugs/a-map-lost-the-entries-of-a-repeated-key.md)
 - [A missing locale changed keys](bugs/a-missing-locale-changed-keys.md)
@@ -358,6 +411,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A named file that its table had removed was imported](bugs/a-named-file-that-its-table-had-removed-was-imported.md)
 - [A new level of folders was passed over](bugs/a-new-level-of-folders-was-passed-over.md)
 - [A partition of a Delta table was imported with its removed files](bugs/a-partition-of-a-delta-table-was-imported.md)
+- [A question mark refused a prefix](bugs/a-question-mark-refused-a-prefix.md)
 - [A range index of pandas became null](bugs/a-range-index-of-pandas-became-null.md)
 - [A refused commit partitioned the table](bugs/a-refused-commit-partitioned-the-table.md)
 - [A refused import left its table](bugs/a-refused-import-left-its-table.md)
@@ -368,11 +422,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A write of durations failed in an upgrade](bugs/a-write-of-durations-failed-in-an-upgrade.md)
 - [A write wiped an added column](bugs/a-write-wiped-an-added-column.md)
 - [A write wiped values that it did not mention](bugs/a-write-wiped-values-that-it-did-not-mention.md)
+- [A table that an earlier release imported took 007 for 7](bugs/an-earlier-import-took-007-for-7.md)
 - [An explicit refuse was ignored](bugs/an-explicit-refuse-was-ignored.md)
 - [An import called a rewritten file taken](bugs/an-import-called-a-rewritten-file-taken.md)
 - [An import kept part 9 over part 10](bugs/an-import-kept-part-9-over-part-10.md)
+- [A repeated import trusted an equal footer](bugs/an-import-trusted-an-equal-footer.md)
 - [An imported file disagreed with its partition](bugs/an-imported-file-disagreed-with-its-partition.md)
 - [An upload wiped a column of paths](bugs/an-upload-wiped-a-column-of-paths.md)
+- [Chance picked a row among many files](bugs/chance-picked-a-row-among-many-files.md)
 - [Other programs' CSV lost apostrophes](bugs/csv-lost-apostrophes.md)
 - [One duration became two numbers, by pandas' two engines](bugs/durations-from-two-pandas-engines.md)
 - [Durations that came through `write` mixed units](bugs/durations-from-write-mixed-units.md)
@@ -384,8 +441,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [fastparquet's values were cut at a slash](bugs/fastparquet-values-were-cut-at-a-slash.md)
 - [Files of a first commit wiped each other](bugs/files-of-a-first-commit-wiped-each-other.md)
 - [JSON dropped an entry of a map](bugs/json-dropped-an-entry-of-a-map.md)
+- [Nanoseconds mixed with milliseconds in a declared column](bugs/nanoseconds-mixed-with-milliseconds-in-a-declared-column.md)
 - [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
 - [Times of day from 0.1.0 mixed their units](bugs/old-times-of-day-mixed-their-units.md)
+- [One element of a list spoke for the others](bugs/one-element-of-a-list-spoke-for-the-others.md)
 - [Ordinary folders were refused or got another type](bugs/ordinary-folders-were-refused-or-retyped.md)
 - [Our own CSV asked for an option](bugs/our-own-csv-asked-for-an-option.md)
 - [`--output` lost lines and modes](bugs/output-files-lost-lines-and-modes.md)
@@ -395,6 +454,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Times of day that had all been replaced were refused for good](bugs/replaced-times-of-day-were-refused-for-good.md)
 - [Sparse columns of Polars passed the guards](bugs/sparse-columns-of-polars-passed-the-guards.md)
 - [Quotes, spaces and charsets were misread](bugs/text-files-were-misread.md)
+- [Text was not read as the manual says](bugs/text-was-not-read-as-the-manual-says.md)
 - [The guard of missing values raced a commit](bugs/the-guard-of-missing-values-raced-a-commit.md)
 - [The old command put apostrophes into values](bugs/the-old-command-put-apostrophes-into-values.md)
 - [Timestamps became nanoseconds beside milliseconds](bugs/timestamps-became-nanoseconds-beside-milliseconds.md)
@@ -444,6 +504,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A compaction lands in a blank store](bugs/a-compaction-lands-in-a-blank-store.md)
 - [A copy of the main store deleted the live cluster's files](bugs/a-copy-of-the-main-store-deleted-live-files.md)
 - [A node of another store, or of a copy, took live work](bugs/a-copy-of-the-store-took-live-work.md)
+- [A copy passes for the original](bugs/a-copy-passes-for-the-original.md)
 - [A copy takes the stores of a silent original](bugs/a-copy-takes-the-stores-of-a-silent-original.md)
 - [A damaged checkpoint stopped a whole log](bugs/a-damaged-checkpoint-stopped-a-whole-log.md)
 - [A brief denial of the cluster's own store failed a build](bugs/a-denial-to-workers-failed-a-build.md)
@@ -467,6 +528,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A plain repair brought a deleted row back](bugs/a-plain-repair-undid-a-delete.md)
 - [A repair missed what cleanup had taken](bugs/a-repair-missed-what-cleanup-had-taken.md)
 - [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
+- [A repaired vector was dated too late](bugs/a-repaired-vector-was-dated-too-late.md)
 - [A repeat undid the return to an earlier limit](bugs/a-repeat-undid-a-restored-limit.md)
 - [A resting table's run is not rebuilt](bugs/a-resting-tables-run-is-not-rebuilt.md)
 - [A restore could not choose its stores again](bugs/a-restore-could-not-choose-again.md)
@@ -478,8 +540,10 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A rotten output lost its inputs](bugs/a-rotten-output-lost-its-inputs.md)
 - [A second give-up killed the newer version of a row](bugs/a-second-give-up-killed-the-newer-row.md)
 - [A second `cluster up` forgot `--store`](bugs/a-second-up-forgot-the-store.md)
+- [A silent store held requests for minutes](bugs/a-silent-store-held-requests-for-minutes.md)
 - [A slow upload through a proxy was given up again and again](bugs/a-slow-upload-was-given-up-again-and-again.md)
 - [A snapshot of a disk passed for the main store](bugs/a-snapshot-passed-for-the-main-store.md)
+- [A store went back to its canary](bugs/a-store-went-back-to-its-canary.md)
 - [A timeout made a sound vector count as lost](bugs/a-timeout-made-a-vector-count-as-lost.md)
 - [A trial took the live stores when only a worker had been upgraded](bugs/a-trial-took-live-stores-beside-an-upgraded-worker.md)
 - [A worker that ran through a restore left a superseded row alive](bugs/a-worker-remembered-a-lost-history.md)
@@ -492,6 +556,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An unmounted folder took commits](bugs/an-unmounted-folder-took-commits.md)
 - [An upgrade from the first release lost rows](bugs/an-upgrade-from-the-first-release-lost-rows.md)
 - [Both copies of a delete share a store](bugs/both-copies-of-a-delete-share-a-store.md)
+- [Commits land in a blank store](bugs/commits-land-in-a-blank-store.md)
 - [Deletes were given up on the server's word](bugs/deletes-were-given-up-on-the-servers-word.md)
 - [Giving up a store deletes sound inputs](bugs/giving-up-a-store-deletes-sound-inputs.md)
 - [Giving up the keys of rows undid later deletes](bugs/giving-up-keys-undid-other-deletes.md)
@@ -503,6 +568,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Lost block sums stayed lost](bugs/lost-sums-stayed-lost.md)
 - [MinIO locks a slot while a put's body is on its way](bugs/minio-locks-a-slot-during-a-put.md)
 - [MinIO with two pools let two conditional puts win](bugs/minio-with-two-pools-let-two-puts-win.md)
+- [New deletes had their spare in memory](bugs/new-deletes-had-their-spare-in-memory.md)
 - [No commit passes after the upload store is retired](bugs/no-commit-passes-after-the-upload-store-is-retired.md)
 - [One quick reply throttled a worker for good](bugs/one-quick-reply-throttled-for-good.md)
 - [One rotten object stopped all settling](bugs/one-rotten-object-stopped-all-settling.md)
@@ -511,7 +577,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A plain repair passed over rot](bugs/repair-passed-over-rot.md)
 - [A repair refused a file that settling had left behind](bugs/repair-refused-a-file-that-settling-had-left-behind.md)
 - [Restores that went unnoticed](bugs/restores-that-went-unnoticed.md)
+- [Taking stores kept another from moving](bugs/taking-stores-kept-another-from-moving.md)
 - [The command refused a rotating token file](bugs/the-command-refused-a-rotating-token-file.md)
+- [The main store's listings went unprobed](bugs/the-main-stores-listings-went-unprobed.md)
 - [Throttling failed a build for good](bugs/throttling-failed-a-build.md)
 - [A node with wrong flags rewrote the layout](bugs/wrong-flags-rewrote-the-layout.md)
 
@@ -539,10 +607,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A creation that was given up left its later files for ever](bugs/a-job-that-was-given-up-left-files-for-ever.md)
 - [A large merge put off erasure](bugs/a-large-merge-put-off-erasure.md)
 - [A punctual writer stopped all expiry](bugs/a-punctual-writer-stopped-expiry.md)
+- [A purge kept naming an unfinished file of metadata](bugs/a-purge-kept-naming-unfinished-metadata.md)
 - [A purge left erased rows on an idle table](bugs/a-purge-left-erased-rows-on-an-idle-table.md)
 - [A purge left files that clients cannot read](bugs/a-purge-left-files-that-clients-cannot-read.md)
 - [A purge left values in paths](bugs/a-purge-left-values-in-paths.md)
 - [A purge left the values of paths that no column took](bugs/a-purge-left-values-of-paths-that-no-column-took.md)
+- [A purge misjudged originals and maps](bugs/a-purge-misjudged-originals-and-maps.md)
 - [A purge missed a killed writer's file](bugs/a-purge-missed-a-killed-writers-file.md)
 - [A purge missed a plan's copy from a lost history](bugs/a-purge-missed-a-lost-historys-copy.md)
 - [A purge sets a build's progress back](bugs/a-purge-sets-a-builds-progress-back.md)
@@ -596,17 +666,29 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A growing heap stopped the server](bugs/a-growing-heap-stopped-the-server.md)
 - [A JSON body killed a server](bugs/a-json-body-killed-a-server.md)
 - [A large Iceberg upsert ran a server out of memory](bugs/a-large-iceberg-upsert-killed-a-server.md)
+- [A task crowded itself out](bugs/a-task-crowded-itself-out.md)
 - [A versioned bucket filled the sequencer's heap](bugs/a-versioned-bucket-filled-the-heap.md)
 - [An import of large pages ran out of memory](bugs/an-import-of-large-pages-ran-out-of-memory.md)
 - [Cleanup ran out of memory while it read outputs](bugs/cleanup-ran-out-of-memory-reading-outputs.md)
+- [Compacting many files ended the server](bugs/compacting-many-files-ended-the-server.md)
+- [Deleting many files ended each sequencer](bugs/deleting-many-files-ended-each-sequencer.md)
+- [Deletions through several servers ended them all](bugs/deletions-through-several-servers-ended-them.md)
 - [Scans of huge values end a server that has cached large footers](bugs/huge-values-beside-cached-footers.md)
 - [An import of large footers killed each server in turn](bugs/large-footers-killed-every-server.md)
+- [Lists of files outgrew the heap](bugs/lists-of-files-outgrew-the-heap.md)
 - [Many deletes killed a worker](bugs/many-deletes-killed-a-worker.md)
 - [One lookup killed every server](bugs/one-lookup-killed-every-server.md)
 - [One request that outgrew the heap](bugs/one-request-that-outgrew-the-heap.md)
+- [One row under an index on a list ended every worker](bugs/one-row-under-a-list-index-ended-every-worker.md)
 - [Plans of a followed table filled the heap](bugs/plans-of-a-followed-table-filled-the-heap.md)
+- [Routes died of their largest inputs](bugs/routes-died-of-their-largest-inputs.md)
 - [Several tails filled a server](bugs/several-tails-filled-a-server.md)
 - [Sorters together killed a worker](bugs/sorters-together-killed-a-worker.md)
+- [The cache outgrew its budget](bugs/the-cache-outgrew-its-budget.md)
+- [Two lists in a plan ended a server](bugs/two-lists-in-a-plan-ended-a-server.md)
+- [Uploads took more memory than they had claimed](bugs/uploads-took-more-than-they-claimed.md)
+- [Waiting deletions held the heap](bugs/waiting-deletions-held-the-heap.md)
+- [Writing a vector held its stored form](bugs/writing-a-vector-held-its-stored-form.md)
 
 ## Nodes, failover and upgrades
 
@@ -626,14 +708,17 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A busy sequencer won every race for the next slot](bugs/a-busy-sequencer-won-every-race.md)
 - [A folder's hidden files broke its copy on S3](bugs/a-folders-hidden-files-broke-its-copy-on-s3.md)
 - [Behind one address, a frozen server held calls without end](bugs/a-frozen-server-held-calls-behind-one-address.md)
 - [A gateway's 404 ended a starting node](bugs/a-gateways-404-ended-a-starting-node.md)
 - [A killed node left a ghost server for 0.3.0](bugs/a-killed-node-left-a-ghost-server.md)
 - [A revoked token still worked](bugs/a-revoked-token-still-worked.md)
+- [A sequencer without the main store kept its tables](bugs/a-sequencer-without-the-main-store-kept-its-tables.md)
 - [A server could not turn a copy down while its main store was away](bugs/a-server-could-not-turn-a-copy-down.md)
 - [A slow listing stopped a table](bugs/a-slow-listing-stopped-a-table.md)
 - [A starting node exited at a gateway's maintenance page](bugs/a-starting-node-left-at-a-maintenance-page.md)
+- [A worker's death counted against no task](bugs/a-workers-death-counted-against-no-task.md)
 - [An Error ended a loop in silence](bugs/an-error-ended-a-loop-in-silence.md)
 - [An exiting node said nothing](bugs/an-exiting-node-said-nothing.md)
 - [A repeated delete was lost beside a worker of 0.3.0](bugs/an-old-worker-missed-a-revived-row.md)
@@ -643,6 +728,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A table made in a server's first seconds got derived ids beside a running 0.3.0 server](bugs/ids-were-derived-beside-a-running-older-server.md)
 - [Killed nodes left objects in `probe/peers/`](bugs/killed-nodes-left-their-proofs.md)
 - [The Kubernetes workers could follow nothing](bugs/kubernetes-workers-could-follow-nothing.md)
+- [One lost listing delayed a takeover](bugs/one-lost-listing-delayed-a-takeover.md)
 - [The status page showed another question's rows](bugs/the-status-page-showed-other-rows.md)
 - [Two clusters started in one folder](bugs/two-clusters-started-in-one-folder.md)
 - [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
@@ -672,10 +758,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 
 **Bugs**
 
+- [A history check lost a port while its node was down](bugs/a-history-check-lost-a-port.md)
 - [A note of ages failed the erasure test](bugs/a-note-of-ages-failed-the-erasure-test.md)
 - [A test compiled beside other tests](bugs/a-test-compiled-beside-other-tests.md)
-- [A history check lost a port while its node was down](bugs/a-history-check-lost-a-port.md)
-- [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [A test of closing passed by luck](bugs/a-test-of-closing-passed-by-luck.md)
 - [A test of even ranges failed now and then](bugs/a-test-of-even-ranges-failed-now-and-then.md)
 - [A test of priorities failed now and then](bugs/a-test-of-priorities-read-the-wrong-thread.md)
@@ -685,5 +770,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Leads that got no fix](bugs/leads-that-got-no-fix.md)
 - [Seeds that failed by chance](bugs/seeds-that-failed-by-chance.md)
 - [Tests raced with a running node](bugs/tests-raced-with-a-running-node.md)
+- [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
+- [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)
 - [What many seeds found](bugs/what-many-seeds-found.md)
