@@ -20,3 +20,17 @@ A snapshot that needs a lost vector also stays expired, though the source could 
 
 **The simulation** judged a mending by the horizon. It now demands that the wrong instant is refused, ends as `expired`, and leaves no doubt behind. Its auditor reads snapshots in doubt as if they were served.
 At first it did not, and seed 58 reported a second history: the auditor's `unavailable` was taken for a failed put, which cost the oracle the rest of a slot.
+
+## Two bugs of this fix
+
+An outside test of the fix found both.
+
+**Snapshots that shared a wrong manifest were still served** (`b3/02`). When `verify` found an earlier snapshot wrong and the latest right, only that one expired, and the one before it went on giving a row that the source lacked.
+That branch had relied on an expiry taking all earlier snapshots along. Now any difference first puts every uncompared snapshot in doubt, also those after the wrong one, and also in the comparison that follows an upgrade.
+A second pass also forgot that the difference had shown only in a footer. The term now remembers that, and a new term opens all footers.
+`SourceClaimsTest.anEarlierSnapshotThatDiffersHasAllOthersCompared` shows the bug. The rule has no mutation, since the simulation puts its difference in the latest snapshot.
+
+**One unreadable snapshot kept all before it in doubt** (`b3/03`). The doubt is one instant that moves back, and it never passed a snapshot with a damaged manifest list. The pause was reset before that step, so the latest snapshot was compared every 2.5 seconds.
+Now `PassingOver` judges the failure, as it does while following. The snapshot expires at once if its file is damaged or missing, after a minute if it is denied or too large, and after ten minutes of any other lasting failure, each at the next try.
+The latest snapshot must be readable just before, so that an absent mount expires nothing. The pause grows, but a new difference does not wait for it.
+Keeping only the unreadable snapshot in doubt would need another stored field, so it stays expired even if its file is restored. The test is `aSnapshotInDoubtThatCannotBeReadExpiresAlone`.

@@ -49,6 +49,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -336,11 +337,61 @@ class SourceClaimsTest {
         assertThat(found.missing() + found.extra()).isPositive();
         assertThat(found.problems().getFirst()).contains(fault.problem);
 
-        await().atMost(PATIENCE)
-                .untilAsserted(() ->
-                        assertThatThrownBy(() -> idsAt(wrong)).hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED));
+        awaitExpiry(wrong);
         assertThat(ids()).isEqualTo(right);
         assertThat(verify().exact()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void anEarlierSnapshotThatDiffersHasAllOthersCompared(int verified) {
+        create(2);
+        append(1);
+        follow();
+        awaitComparisons();
+        long sound = caughtUp();
+        DataFile missed = commitUnseen(data(2));
+        List<Long> wrong = new ArrayList<>(List.of(caughtUp()));
+        for (int id : List.of(3, 4)) {
+            append(id);
+            wrong.add(caughtUp());
+        }
+        source.newDelete().deleteFile(missed).commit();
+        assertThat(ids()).containsExactly(1, 3, 4);
+
+        assertThat(server.reader(name).verify("id", wrong.get(verified)).exact())
+                .isFalse();
+        awaitExpiry(wrong.get(verified));
+        wrong.forEach(instant -> assertThatThrownBy(() -> idsAt(instant)).isInstanceOf(TidemarkException.class));
+        awaitComparisons();
+        wrong.forEach(this::awaitExpiry);
+        assertThat(idsAt(sound)).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotInDoubtThatCannotBeReadExpiresAlone(boolean missing) throws IOException {
+        create(2);
+        append(1);
+        follow();
+        awaitComparisons();
+        long sound = caughtUp();
+        append(2);
+        long unreadable = caughtUp();
+        Path list = Path.of(source.currentSnapshot().manifestListLocation().replaceFirst("^file:/*", "/"));
+        commitUnseen(data(3));
+        caughtUp();
+        if (missing) {
+            Files.delete(list);
+        } else {
+            Files.write(list, Arrays.copyOf(Files.readAllBytes(list), 100));
+        }
+
+        assertThat(verify().exact()).isFalse();
+        awaitExpiry(unreadable);
+        awaitComparisons();
+        assertThat(idsAt(sound)).containsExactly(1);
+        assertThat(ids()).containsExactly(1, 2, 3);
     }
 
     @Test
@@ -456,6 +507,22 @@ class SourceClaimsTest {
         unseen = file -> file.location().endsWith(fileName);
         source.newAppend().appendFile(missed).commit();
         return missed;
+    }
+
+    private long caughtUp() {
+        server.source(name).catchUp();
+        return server.table(name).instant();
+    }
+
+    private void awaitExpiry(long instant) {
+        await().atMost(PATIENCE)
+                .untilAsserted(() -> assertThatThrownBy(() -> idsAt(instant))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED));
+    }
+
+    private void awaitComparisons() {
+        await().atMost(PATIENCE)
+                .until(() -> server.table(name).following(), now -> now.comparedAt() > 0 && now.doubtedThrough() == 0);
     }
 
     private void upgrade() {

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -46,6 +47,10 @@ final class SourceChecks {
     private final Consumer<Findings> mend;
     private final AtomicBoolean running = new AtomicBoolean();
     private final AtomicLong doubted = new AtomicLong(NONE);
+    private final PassingOver passing;
+    /** A new difference does not wait for a pause that the earlier snapshots have caused. */
+    private volatile boolean newlyDoubted;
+
     private volatile long dueNanos;
     private volatile long retryNanos;
     /** What this term has compared, since a table below feature level 4 cannot record it. */
@@ -54,11 +59,15 @@ final class SourceChecks {
     private long historyComparedFrom = Long.MAX_VALUE;
     private Duration pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
     private Duration workOnHistory = Duration.ZERO;
+    /** What it takes to see the difference that put snapshots in doubt. An earlier term's may have been of any kind. */
+    private SourceComparison.Depth depthOfDoubts = SourceComparison.Depth.FOOTERS;
 
     /** @param mend returns once the table has been mended */
     SourceChecks(Term term, Consumer<Findings> mend) {
         this.term = term;
         this.mend = mend;
+        this.passing =
+                new PassingOver(term.node().store(), term.scheduler(), () -> LONGEST_WORK_ON_HISTORY, () -> true);
         this.retryNanos = term.scheduler().nanoTime();
         beginFirstPause();
     }
@@ -75,7 +84,9 @@ final class SourceChecks {
 
     /** A verification has found a difference at this instant. */
     void doubt(long instant) {
-        doubted.accumulateAndGet(instant, Math::max);
+        if (doubted.getAndAccumulate(instant, Math::max) == NONE) {
+            newlyDoubted = true;
+        }
     }
 
     boolean isRunning() {
@@ -129,7 +140,7 @@ final class SourceChecks {
         long now = term.scheduler().nanoTime();
         long delay =
                 state.indexes().values().stream().anyMatch(Index::building) ? LONGEST_WAIT_FOR_A_BUILD.toNanos() : 0;
-        return now - retryNanos >= 0
+        return (newlyDoubted || now - retryNanos >= 0)
                 && (doubted.get() != NONE
                         || doubtsHistory(state)
                         || doubtedThrough(state) > 0
@@ -149,6 +160,7 @@ final class SourceChecks {
 
     private void check(SourceHead head, TableState state) {
         long startNanos = term.scheduler().nanoTime();
+        newlyDoubted = false;
         long doubt = doubted.get();
         SourceComparison.Depth depth = doubt == NONE ? SourceComparison.Depth.DELETES : SourceComparison.Depth.FOOTERS;
         Findings latest = compare(state, head, state.instant(), depth)
@@ -160,7 +172,7 @@ final class SourceChecks {
             // If this term ends between the mending and the expiry, the next one looks at the history.
             boolean oneByOne = ExpiryProof.canLoseOneSnapshot(state);
             if (oneByOne) {
-                term.record(new SnapshotsDoubted(Following.PENDING));
+                doubtThrough(Following.PENDING, latest);
             } else {
                 record(state, 0);
             }
@@ -174,7 +186,7 @@ final class SourceChecks {
                     .expire(term);
         } else {
             if (doubt >= state.horizon() && doubt < state.snapshots().lastKey()) {
-                expireIfWrong(head, doubt, depth, false);
+                expireIfWrong(head, doubt, depth, false, state.snapshots().lastKey() - 1);
             }
             if (doubtsHistory(state)) {
                 checkHistory(head, state);
@@ -182,16 +194,28 @@ final class SourceChecks {
         }
         record(state, state.instant());
         comparedAt = state.instant();
-        pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
         doubted.compareAndSet(doubt, NONE);
         dueNanos = term.scheduler().nanoTime() + pause.toNanos();
         if (doubtedThrough(term.state()) > 0) {
-            clearDoubts(latest.replaced().isEmpty() ? SourceComparison.Depth.DELETES : SourceComparison.Depth.FOOTERS);
+            clearDoubts();
         }
+        pauseAfterFailure = FIRST_PAUSE_AFTER_A_FAILURE;
+    }
+
+    /** Snapshots share their manifests and files, and so their faults. */
+    private void doubtThrough(long instant, Findings difference) {
+        long already = doubtedThrough(term.state());
+        if (!difference.replaced().isEmpty()) {
+            depthOfDoubts = SourceComparison.Depth.FOOTERS;
+        } else if (already == 0) {
+            depthOfDoubts = SourceComparison.Depth.DELETES;
+        }
+        term.record(new SnapshotsDoubted(Math.max(instant, already)));
     }
 
     /** Newest first. Each snapshot can be read again, or expires, by its own comparison. */
-    private void clearDoubts(SourceComparison.Depth depth) {
+    private void clearDoubts() {
+        passing.end();
         long startNanos = term.scheduler().nanoTime();
         TableState state = term.state();
         SourceHead head = term.node()
@@ -207,10 +231,24 @@ final class SourceChecks {
                     retryNanos = term.scheduler().nanoTime() + SHORTEST_PAUSE.toNanos();
                     return;
                 }
-                expireIfWrong(head, end, depth, true);
+                passing.tryFirst(snapshot, () -> expireIfWrong(head, end, depthOfDoubts, true, snapshot))
+                        .ifPresent(failure -> giveUp(head, state, end, failure));
             }
         }
+        passing.keepOnly(Set.of());
         term.record(new SnapshotsDoubted(0));
+    }
+
+    private void giveUp(SourceHead head, TableState state, long instant, TidemarkException failure) {
+        // This throws if the whole source has become unreadable, which says nothing about one snapshot.
+        compare(state, head, state.instant(), SourceComparison.Depth.DELETES);
+        passing.confirm();
+        LOG.warn(
+                "Table {} cannot be compared with its source at instant {}, which expires. {}",
+                state.name(),
+                instant,
+                failure.getMessage());
+        expire(instant);
     }
 
     /** Newest first, since an instant can expire only with all those before it. */
@@ -229,7 +267,7 @@ final class SourceChecks {
             }
             long startNanos = term.scheduler().nanoTime();
             try {
-                expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, lastTime);
+                expireIfWrong(head, from - 1, SourceComparison.Depth.DELETES, lastTime, earlier);
             } catch (TidemarkException e) {
                 if (Mirror.mayLast(e)) {
                     workOnHistory = workOnHistory.plus(pauseAfterFailure);
@@ -244,15 +282,32 @@ final class SourceChecks {
         workOnHistory = Duration.ZERO;
     }
 
-    /** @param alsoIfUnknown the source may have expired the snapshot, and then nothing can show that the instant is right */
-    private void expireIfWrong(SourceHead head, long instant, SourceComparison.Depth depth, boolean alsoIfUnknown) {
+    /**
+     * @param alsoIfUnknown the source may have expired the snapshot, and then nothing can show that the instant is right
+     * @param uncomparedThrough a difference puts the snapshots up to this instant in doubt
+     */
+    private void expireIfWrong(
+            SourceHead head,
+            long instant,
+            SourceComparison.Depth depth,
+            boolean alsoIfUnknown,
+            long uncomparedThrough) {
         Optional<Findings> found = compare(term.state(), head, instant, depth);
-        found.filter(findings -> !findings.same()).ifPresent(findings -> report(instant, findings));
+        found.filter(findings -> !findings.same()).ifPresent(findings -> {
+            report(instant, findings);
+            if (ExpiryProof.canLoseOneSnapshot(term.state())) {
+                doubtThrough(uncomparedThrough, findings);
+            }
+        });
         if (found.map(findings -> !findings.same()).orElse(alsoIfUnknown)) {
-            TableState state = term.state();
-            Long wrong = state.snapshots().floorKey(instant);
-            new Unconfirmed(snapshot -> Objects.equals(snapshot.instant(), wrong), state).expire(term);
+            expire(instant);
         }
+    }
+
+    private void expire(long instant) {
+        TableState state = term.state();
+        Long wrong = state.snapshots().floorKey(instant);
+        new Unconfirmed(snapshot -> Objects.equals(snapshot.instant(), wrong), state).expire(term);
     }
 
     /** An instant differs from the source, or is in doubt and cannot be compared. */
