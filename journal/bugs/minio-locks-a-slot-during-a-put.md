@@ -1,6 +1,6 @@
 # MinIO locks a slot while a put's body is on its way
 
-**Found by** an outside test of stores (`stores/01` and `stores/02`). One stalled put held a locked step for 4 s, and a sequencer that was lost in the middle of one stopped its table for 30 s.
+**Found by** an outside test of stores (`known-bugs/stores/01` and `02`). It is open.
 
 **Cause.** MinIO locks the key of a conditional put before it reads the body. If the sender is cut off in between, every GET, HEAD and put of that key waits until MinIO drops the connection, after 30 s. The fence needs that very key.
 
@@ -13,25 +13,19 @@ These were tried on MinIO 2025-01-20, with a Python client on a busy machine:
 | A multipart upload that is completed with `If-None-Match` | No stall locks the key, and 200 races each had one winner. But a slot takes three requests: 22 ms against 7.6 ms. |
 | `MINIO_IDLE_TIMEOUT=2s` on the MinIO server | In `stores/02`, lookups went on after 2.2 s and commits after 3.6 s. It was not tried under load. |
 
-The multipart upload would end the stall, and at first was not built. The log's safety would rest on a second condition that each store and version must be found to honour. Every commit and locked step would wait for three requests, where the
-failover check has little room to spare, to save 30 s after a cut between two packets.
+The multipart upload would end the stall, and was not built. The log's safety would rest on a second condition that each store and version must be found to honour. Every commit and locked step would wait for three requests, where the
+failover check has little room to spare, to save 30 s after a cut between two packets. If it is built, it needs a probe of that condition, a plain put where that fails, and the history and failover checks.
 
 Two more were only reasoned about:
 
 - A listing is not blocked, so reads could find the log's end by one. Every read would need a hand-over between threads, and commits would still wait.
 - A new sequencer could raise the boundary past the slot and go on from a checkpoint. A crash between the two would leave a log that every release calls damaged.
 
-## The fix
+## The multipart upload was tried, and taken back
 
-Acknowledging a commit on its copy alone would not do, since a real cut stalls both puts. So the multipart upload was built after all, in `ConditionalPuts`, for the names that other servers ask for before they exist: slots, copies, claims, boundaries and the panel.
+Commit 324b9968 built it for MinIO alone, behind a test at each start. It worked: 800 races each had one winner, the locked steps of `stores/01` took 383 to 472 ms, and the other server of `stores/02` committed after 1.8 s.
+One writer's p99 rose from about 40 to 73 ms, in one run on a busy machine. A tester of the fix then found what was worse than the stall.
 
-A starting server uses it only if the store's replies are MinIO's, and each of 24 races between two completions and a plain put has one winner whose bytes stay. Earlier releases make plain puts, and read these objects like any other.
-On MinIO 2025-01-20, 800 such races each had one winner. In 400 races of a completion with an abort, the object was whole or absent. Still, an upload whose completion got no answer is left to cleanup, which now also looks among the copies.
-
-The locked steps of `stores/01` took 383 to 472 ms, and the other server of `stores/02` committed after 1.8 s.
-
-**Cost.** On MinIO a slot and its copy take three requests each, so a commit of parts takes four round trips, where the budget is two. One writer's commits took 24 ms at the median and 73 ms at p99, against 18 and 20 ms, and 38 and 43 ms, in two runs before. Each run had 300 commits on three cores of a busy machine. A server's start takes about 230 more requests. Other stores are written as before.
-
-**What is left.** A put of a table's name in the catalog that is cut off still locks that name for 30 s.
-
-**Test.** `S3StoreTest.aSlotsBodyGoesAheadOfItsConditionOnlyIfThatIsHonoured`, also with a link that drops the condition.
+- A server died between a slot's part and its completion, and MinIO restarted and forgot its list of uploads. A purge then reported nothing left, while an erased value stayed on MinIO's disk.
+- At 150 ms a request, the three round trips made locked steps last 1.1 s with no fault.
+- By MinIO's source, each completion waits for up to 2.2 s while one node of its cluster is down. That was not run.

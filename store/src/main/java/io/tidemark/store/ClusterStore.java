@@ -238,11 +238,6 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
-    public void prepareForLogs(List<String> unusedKeys, Scheduler scheduler) {
-        log.prepareForLogs(unusedKeys, scheduler);
-    }
-
-    @Override
     public Upload upload(String location) {
         return used(location).upload(location);
     }

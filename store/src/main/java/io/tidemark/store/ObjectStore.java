@@ -106,9 +106,6 @@ public interface ObjectStore extends AutoCloseable {
     /** Returns false if the object exists, which may be through an earlier attempt of this very call. */
     boolean putIfAbsent(String location, byte[] bytes);
 
-    /** Lets the store try which way of writing logs suits it. The caller deletes those keys afterwards. */
-    default void prepareForLogs(List<String> unusedKeys, Scheduler scheduler) {}
-
     /** Streams a large object in bounded memory. */
     Upload upload(String location);
 

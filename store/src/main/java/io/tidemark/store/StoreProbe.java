@@ -29,7 +29,6 @@ public final class StoreProbe {
     /** A store that checks the condition in only one of its parts fails just a share of the races. */
     private static final int RACES_ON_S3 = 48;
 
-    private static final int TRIALS = 25;
     private static final int PARALLEL_RACES = 4;
     /** An unordered store passes once in 720 times. */
     private static final int LISTED = 6;
@@ -49,10 +48,6 @@ public final class StoreProbe {
                         .toList();
                 keys.addAll(more);
                 scheduler.map(more, PARALLEL_RACES, key -> winners(store, scheduler, key));
-                List<String> unused =
-                        more.stream().limit(TRIALS).map(key -> key + "-trial").toList();
-                keys.addAll(unused);
-                store.prepareForLogs(unused, scheduler);
             }
             checkListing(store, scheduler, FOLDER, keys);
             checkMainBucket(store, scheduler);

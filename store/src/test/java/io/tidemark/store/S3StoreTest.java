@@ -6,30 +6,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.minio.MinioServer;
-import io.tidemark.store.s3.S3Address;
-import io.tidemark.store.s3.S3Store;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.core.SdkRequest;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 @Tag("slow")
 class S3StoreTest extends StoreContract {
@@ -105,41 +94,6 @@ class S3StoreTest extends StoreContract {
         assertThat(store.copyWithin(first, "late")).isFalse();
         assertThat(store.get("copy")).containsExactly(1, 2);
         assertThat(store.stat("late")).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aSlotsBodyGoesAheadOfItsConditionOnlyIfThatIsHonoured(boolean honoured) {
-        AtomicInteger lockingPuts = new AtomicInteger();
-        ExecutionInterceptor link = new ExecutionInterceptor() {
-            @Override
-            public SdkRequest modifyRequest(Context.ModifyRequest context, ExecutionAttributes attributes) {
-                if (context.request() instanceof PutObjectRequest put && put.ifNoneMatch() != null) {
-                    lockingPuts.incrementAndGet();
-                }
-                return !honoured && context.request() instanceof CompleteMultipartUploadRequest completion
-                        ? completion.toBuilder().ifNoneMatch(null).build()
-                        : context.request();
-            }
-        };
-        try (ObjectStore logs = new S3Store(
-                new S3Address("contract", UUID.randomUUID().toString(), minio.endpoint()),
-                client -> client.overrideConfiguration(client.overrideConfiguration().toBuilder()
-                        .addExecutionInterceptor(link)
-                        .build()))) {
-            StoreProbe.check(logs, scheduler);
-            lockingPuts.set(0);
-            for (String key :
-                    List.of("log/t/slots/1", "witness/t/copies/1", "log/t/boundaries/1", "catalog/@panel/1")) {
-                List<Boolean> won = scheduler.map(List.of(1, 2, 3), 3, racer -> logs.putIfAbsent(key, bytes(racer)));
-                assertThat(won).containsOnlyOnce(true);
-                assertThat(logs.get(key)).isEqualTo(bytes(won.indexOf(true) + 1));
-            }
-
-            assertThat(lockingPuts).hasValue(honoured ? 0 : 12);
-            assertThat(logs.discardUnfinished(List.of("log/", "witness/", "catalog/", "probe/"), write -> false))
-                    .isEmpty();
-        }
     }
 
     @Test

@@ -7,7 +7,6 @@ import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Head;
 import io.tidemark.timeline.log.TableLog;
 import io.tidemark.timeline.log.Timeline;
-import io.tidemark.timeline.log.Witness;
 import java.util.List;
 
 /**
@@ -38,11 +37,7 @@ public final class DroppedTableObjects {
         timeline.log().keepOnlyACheckpoint(head);
         TablePaths paths = head.state().paths();
         store.discardUnfinished(
-                List.of(
-                        paths.root(),
-                        paths.incoming(),
-                        TableLog.folderOf(paths.tableId()),
-                        Witness.folderOf(paths.tableId())),
+                List.of(paths.root(), paths.incoming(), TableLog.folderOf(paths.tableId())),
                 // Another server may be writing the same checkpoint.
                 write -> !(write.target() instanceof String target)
                         || !target.startsWith(TableLog.folderOf(paths.tableId()))

@@ -4,7 +4,6 @@ import io.tidemark.engine.Storage;
 import io.tidemark.engine.job.Effort;
 import io.tidemark.store.Unfinished;
 import io.tidemark.timeline.log.TableLog;
-import io.tidemark.timeline.log.Witness;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +45,6 @@ record UnfinishedWrites(Storage node, TableState state) {
         return node.store().discardUnfinished(folders(), _ -> false).stream()
                 .filter(write -> !(write.target() instanceof String target)
                         || (target.startsWith(TableLog.folderOf(state.id()))
-                                        || target.startsWith(Witness.folderOf(state.id()))
                                 ? log.isTrimmedBy(checkpoint, target) || log.isPageLeftBy(state, target)
                                 : !named.test(target)
                                         && !target.startsWith(state.paths().ages())));
@@ -69,10 +67,6 @@ record UnfinishedWrites(Storage node, TableState state) {
     }
 
     private List<String> folders() {
-        return List.of(
-                state.paths().root(),
-                state.paths().incoming(),
-                TableLog.folderOf(state.id()),
-                Witness.folderOf(state.id()));
+        return List.of(state.paths().root(), state.paths().incoming(), TableLog.folderOf(state.id()));
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.store.s3;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Loopback;
-import io.tidemark.core.Scheduler;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
 import io.tidemark.store.ObjectInfo;
@@ -23,6 +22,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -45,7 +45,6 @@ public final class S3Store implements ObjectStore {
     private final Optional<String> queuingHost;
     private final S3Client client;
     private final S3Reads reads;
-    private final ConditionalPuts conditionalPuts;
 
     public S3Store(S3Address root) {
         this(root, client -> {});
@@ -56,7 +55,6 @@ public final class S3Store implements ObjectStore {
         this.root = root.asFolder();
         this.client = S3Clients.create(root, identity);
         this.reads = new S3Reads(client);
-        this.conditionalPuts = new ConditionalPuts(client);
         URI endpoint = S3Clients.endpointOrDefault(root.endpoint());
         this.remoteHost = endpoint == null
                 ? Optional.of("s3://" + root.bucket())
@@ -98,12 +96,23 @@ public final class S3Store implements ObjectStore {
     @Override
     public boolean putIfAbsent(String location, byte[] bytes) {
         S3Address object = own(location);
-        return S3Errors.call("write", object, () -> conditionalPuts.put(location, object, bytes));
-    }
-
-    @Override
-    public void prepareForLogs(List<String> unusedKeys, Scheduler scheduler) {
-        conditionalPuts.chooseBy(unusedKeys.stream().map(this::own).toList(), scheduler);
+        return S3Errors.call("write", object, () -> {
+            try {
+                // Log entries are small, so they keep the SDK's own checksum and a signature over the body.
+                client.putObject(
+                        put -> put.bucket(object.bucket())
+                                .key(object.key())
+                                .ifNoneMatch("*")
+                                .checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                        new Payload(bytes, bytes.length).body());
+                return true;
+            } catch (S3Exception e) {
+                if (S3Errors.hasCode(e, "PreconditionFailed")) {
+                    return false;
+                }
+                throw e;
+            }
+        });
     }
 
     @Override

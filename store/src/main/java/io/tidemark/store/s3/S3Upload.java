@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -147,32 +146,14 @@ final class S3Upload extends Upload {
         }
     }
 
-    /** Returns the one request that is left, which fails if the object exists. Both throw the SDK's own exceptions. */
-    Runnable sendAllForAnAbsentKey() {
-        return sendAll("*");
-    }
-
     private void complete() {
-        sendAll(null).run();
-    }
-
-    private Runnable sendAll(@Nullable String ifNoneMatch) {
         sendPart();
         List<CompletedPart> sent = parts.stream().map(S3Upload::await).toList();
-        return () -> {
-            try {
-                client.completeMultipartUpload(complete -> complete.bucket(object.bucket())
-                        .key(object.key())
-                        .uploadId(uploadId)
-                        .ifNoneMatch(ifNoneMatch)
-                        .multipartUpload(upload -> upload.parts(sent)));
-            } catch (SdkClientException unanswered) {
-                // An abort could take the part of a slot that is just being completed. Cleanup discards it later.
-                uploadId = ifNoneMatch == null ? uploadId : null;
-                throw unanswered;
-            }
-            uploadId = null;
-        };
+        client.completeMultipartUpload(complete -> complete.bucket(object.bucket())
+                .key(object.key())
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(sent)));
+        uploadId = null;
     }
 
     private void sendOrDiscard(Runnable request) {

@@ -1,6 +1,5 @@
 package io.tidemark.store.wrapper;
 
-import io.tidemark.core.Scheduler;
 import io.tidemark.store.Distance;
 import io.tidemark.store.Excerpt;
 import io.tidemark.store.ObjectEnd;
@@ -79,11 +78,6 @@ public abstract class ForwardingStore implements ObjectStore {
     public boolean putIfAbsent(String location, byte[] bytes) {
         return around(
                 RequestKind.PUT_IF_ABSENT, bytes.length, () -> holder(location).putIfAbsent(location, bytes));
-    }
-
-    @Override
-    public void prepareForLogs(List<String> unusedKeys, Scheduler scheduler) {
-        inner.prepareForLogs(unusedKeys, scheduler);
     }
 
     @Override

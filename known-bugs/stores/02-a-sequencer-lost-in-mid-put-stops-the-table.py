@@ -1,0 +1,50 @@
+"""On MinIO, the sequencer is lost (frozen and cut off) when only the first Ethernet segment of a log put has reached the store.
+Two servers. --control: it is lost one segment earlier. The other server's link to the store is never touched."""
+
+import re
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from rig import CONTROL, run
+from rig.s3 import Minio
+
+SEGMENT_BYTES = 1448
+
+
+def case(site):
+    def relay(data):
+        if re.match(rb"PUT \S*/slots/", data) and armed and armed.pop():
+            first.process.send_signal(signal.SIGSTOP)
+            yield b"" if CONTROL else data[: min(SEGMENT_BYTES, max(len(data) - 1, data.index(b"\r\n\r\n") + 4))]
+            lost.set()
+            threading.Event().wait()
+        yield data
+
+    def seconds_until(path, body):
+        start = time.monotonic()
+        while time.monotonic() - start < 90 and other.status("POST", "/v1/tables/t/" + path, body, timeout=10) != 200:
+            time.sleep(0.3)
+        return round(time.monotonic() - start, 1)
+
+    minio, armed, lost = Minio(site), [], threading.Event()
+    first = site.node(role="server", s3=minio.through(relay))
+    site.node(role="worker", s3=minio.direct())
+    first.create("t", {"id": "long"})
+    first.index("t", "id", "id")
+    other = site.node(role="server", s3=minio.direct())
+    for number in range(10):
+        other.write("t", {"id": [number]})
+        other.lookup("t", "id", equals=0)
+    assert other.call("GET", "/v1/tables/t")["sequencer"] == first.url
+    commits = [{"request_id": str(number), "parts": [other.part("t", {"id": [number]})]} for number in (20, 21)]
+    armed.append(True)
+    threading.Thread(target=first.status, args=("POST", "/v1/tables/t/commits", commits[0]), daemon=True).start()
+    assert lost.wait(10)
+    with ThreadPoolExecutor(2) as threads:
+        took = list(threads.map(seconds_until, ["commits", "indexes/id/lookup"], [commits[1], {"equals": 0}]))
+    return max(took) <= 8, f"expected the other server to commit and look up within 8 s, got {took}"
+
+
+run(case)
