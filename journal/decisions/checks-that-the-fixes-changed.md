@@ -15,6 +15,9 @@ Most fixes since 461ac376 only added tests. These changed a judge or a check. Ea
 | `Repairer` and `RottenOutputs` allow the repair of a vector whose copies were both missing | As strict for sound vectors. But two minutes of seeds did not catch the mutation `repair-may-pass`. A scripted test now catches it, and it is no longer tried on seeds. |
 | PyIceberg's tests send `Tidemark-Request` with a creation | The upgrade step, with the same assertions |
 | Two tests of a remade table run at level 4 | The same assertions, and no longer at the newest level |
+| `WipedValuesTest` and `UnclearInputTest` expect a refusal at the commit, and not at the upload. `ImportedValuesTest` commits the part that fixes a unit, and `RepeatedRequestsTest` has lost an excuse. | At least as strict |
+| `RejectedRepeatTest` demands the 503 only for the rejected parts | **Laxer**, on purpose: [a try with new parts](../bugs/a-half-closing-client-could-not-mend-a-commit.md) must pass. |
+| The history check's load sends `Tidemark-Seen` with a limit on a reused name of an index | **Laxer**. It is the upgrade step, and no judge changed. |
 | `without_refusals_by_old_nodes`, from [the recovered work](the-work-that-ci-refused.md) | **A new allowance**, for new requests while nodes of 0.4.0 or level 3 remain. It stays, since it applies only to runs with old nodes. Nobody else has confirmed that. |
 
 Three more tests failed in the first full run, each for a change that was meant. `StatusPageTest` now expects the quotes of a guarded CSV line. `ArchitectureTest` lists `SnapshotsLost` and who may make it.
@@ -40,8 +43,3 @@ Three more tests failed in the first full run, each for a change that was meant.
 | `SeveralStoresTest` | It counts the looks at the log's store apart, which raises a commit's budget by those. |
 | `UnreadableObjectTest`, `LostDeletesTest` | They also break or delete the spare of a record of deletes. |
 | `UpkeepTest`, `ProgressTest`, `TailSearchTest` | They demand [the right rows](../bugs/a-backlog-had-reads-refused.md), where they demanded refusals. The half about isolation moved to `HttpServerTest`. |
-| `RejectedRepeatTest` | It demands the 503 for the rejected parts, and success for new ones. |
-| `ImportedValuesTest` | It commits the part that fixes a unit. |
-| `WipedValuesTest`, `UnclearInputTest` | They expect a refusal at the commit, and not at the upload. |
-| `RepeatedRequestsTest` | An excuse is gone. |
-| The history check's `operator.py` and `audit.py` | They send `Tidemark-Seen` with a limit on a reused name of an index. |
