@@ -28,3 +28,9 @@ The limit of 32 kept one table's reads from taking all of a server's places. Now
 
 **Tests.** `UpkeepTest.aTailThatOutgrowsItsMemoryIsReadFromTheStoreUntilAWorkerComes`, `ProgressTest.noneOfManyReadsIsRefusedWhileABacklogDrains`, `TailSearchTest` and `HttpServerTest.readsThatWaitForABacklogLeaveTheirPlacesAndMemoryToOthers`.
 The first three used to demand the refusals. `ProgressTest.lookupsAreExactThoughNoTermSettlesAnything` takes the place of the script. The mutation is `stored-tail`.
+
+**The fix at first ran servers out of memory.** A tester found that twelve scans of four million rows ended a server of 512 MiB. With no hash in memory, every row is a hit. A scan checks up to five groups of files at once, and their hits were counted only afterwards, in a claim that never waits.
+Now a check of whole files that may have over 4,096 hits takes a turn in the account `TAIL_HITS`. That holds for a tail in memory too, where rows that were all written again are all hits. `SmallHeapTest` had once lost its server in that case, though I did not show that this was why.
+A lookup's batch claims its hits while it waits for a pass. If there is no room it starts again with less, and in the end gets `unavailable`. The pass keeps a sorted list in place of a map of lists.
+The cost is that only three full groups are checked at once in a heap of up to 2 GiB, and twelve in 8 GiB. All tables share these turns, so a slow store can hold up other tables' large scans and plans of unsettled files, and a commit that has to check such a file.
+`SmallHeapTest.scansOverATailThatIsSearchedInTheStoreTakeTurns` loses its server without this change, and `StoredHitsTest` covers the lookups.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * add up to more than their parent, so that each can be large while the others are idle.
  *
  * <p>So that no wait goes in a circle, work takes its {@linkplain HeapGate turns} in this order: {@link #CHECKED_FOOTERS},
- * {@link #BULK}, {@link #DECODED_FOOTERS}.
+ * {@link #BULK}, {@link #TAIL_HITS}, {@link #DECODED_FOOTERS}.
  */
 public enum HeapAccount {
     ALL(null, 16),
@@ -24,6 +24,8 @@ public enum HeapAccount {
     CHECKED_FOOTERS(ALL, 2),
     /** Large pieces of work whose need is known, such as the copy of a file. */
     BULK(ALL, 2),
+    /** The keys of whole files, while they are sought in a tail. */
+    TAIL_HITS(ALL, 3),
     /** Footers whose work waits for nothing but their bytes. */
     DECODED_FOOTERS(ALL, 1),
 

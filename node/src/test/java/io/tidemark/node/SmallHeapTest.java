@@ -152,6 +152,32 @@ class SmallHeapTest {
     }
 
     @Test
+    void scansOverATailThatIsSearchedInTheStoreTakeTurns() {
+        LocalCluster noWorker = LocalCluster.up(ClusterOptions.builder(dir.resolve("backlog"))
+                .workers(0)
+                .serversWork(false)
+                .serverHeapMib(320)
+                .nodeArguments(List.of("--set=tail_heap_keys=500"))
+                .build());
+        try (SystemScheduler threads = new SystemScheduler()) {
+            Api alone = new Api(noWorker.serverUrls().getFirst());
+            Api table = alone.createTable("backlog", "'key': ['text']", "text string");
+            byte[] file = parquet(TEXT, IntStream.range(0, 75_000).mapToObj(i -> "key-" + i));
+            for (int i = 0; i < 8; i++) {
+                table.commit("r" + i, table.upload("rows", Api.PARQUET, file)).ok();
+            }
+
+            assertThat(threads.map(Collections.nCopies(8, "/rows"), 8, table.with("Accept", "text/csv")::get))
+                    .filteredOn(reply -> reply.status() != 503)
+                    .isNotEmpty()
+                    .allMatch(reply -> reply.text().lines().count() == 1 + 75_000);
+            alone.get("/health").ok();
+        } finally {
+            noWorker.down();
+        }
+    }
+
+    @Test
     void largeValuesInSmallFilesAreBounded() {
         Api table = server.createTable("values", "", "text string");
         byte[] file = parquet(TEXT, Collections.nCopies(400, "x".repeat(MIB / 2)).stream());

@@ -2,6 +2,8 @@ package io.tidemark.engine.liveness;
 
 import io.tidemark.core.Heap;
 import io.tidemark.core.HeapAccount;
+import io.tidemark.core.HeapGate;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.engine.Fanout;
 import io.tidemark.engine.job.Groups;
 import io.tidemark.format.key.DigestRows;
@@ -46,6 +48,9 @@ public final class Liveness {
 
     /** Hits and doubts wait to be confirmed. This bounds them in a group of files, to under 4% of the heap. */
     private static final int GROUP_ROWS = (int) Math.min(1 << 19, Heap.OF_PROCESS.sizeOf(HeapAccount.ALL) >> 12);
+
+    /** A check with no more hits than this takes no turn, and so never waits behind a large one. */
+    private static final int FREE_HITS = 4096;
 
     /** The commits that some file is not settled past, up to the instant {@code lastWrite}. */
     record Unsettled(TailSearch search, long lastWrite, ToLongFunction<DataFile> settledThrough) {
@@ -144,9 +149,27 @@ public final class Liveness {
 
     /** Confirms the tail's hits of several checks together, which takes fewer reads than one by one. */
     public void confirm(List<FileCheck> checks) {
+        confirmBy(checks, this::confirmHits);
+    }
+
+    /** For a batch of a lookup. Those that wait for a pass over the store would pile up, so it is refused if there is no room. */
+    public void confirmHits(List<TailHit> hits) {
+        try (ReadRoom room =
+                search.isInStore() ? ReadRoom.frugalIn(readers.scheduler().heap()) : ReadRoom.uncounted()) {
+            room.take(bytesOf(hits.size()));
+            search.confirm(hits);
+        }
+    }
+
+    /** At most a group's, so that there can always be room. */
+    private static long bytesOf(long hits) {
+        return Math.min(hits, GROUP_ROWS) * TailHit.HEAP_BYTES;
+    }
+
+    private static void confirmBy(List<FileCheck> checks, Consumer<List<TailHit>> confirming) {
         List<TailHit> hits = new ArrayList<>();
         checks.forEach(check -> hits.addAll(check.pendingHits()));
-        search.confirm(hits);
+        confirming.accept(hits);
         checks.forEach(FileCheck::keepConfirmed);
     }
 
@@ -183,6 +206,24 @@ public final class Liveness {
         }
         count(checks, memory);
         firstSay.accept(checks);
+        long mostHits = files.stream()
+                .filter(this::unsettled)
+                .mapToLong(file -> search.mostHitsAmong(file.rows()))
+                .sum();
+        if (mostHits <= FREE_HITS) {
+            return byKeys(files, checks, memory);
+        }
+        if (search.isInStore()) {
+            readers.scheduler().stepAside();
+        }
+        return HeapGate.during(
+                readers.scheduler(),
+                readers.scheduler().heap().claim(HeapAccount.TAIL_HITS),
+                bytesOf(mostHits),
+                () -> byKeys(files, checks, memory));
+    }
+
+    private List<DeletionVector> byKeys(List<DataFile> files, List<FileCheck> checks, Heap.Claim memory) {
         int done = 0;
         int hits = 0;
         for (List<DataFile> group : groups(files)) {
@@ -200,11 +241,11 @@ public final class Liveness {
                     .sum();
             count(hits, memory);
             if (hits >= GROUP_ROWS) {
-                confirm(checks);
+                confirmBy(checks, search::confirm);
                 hits = 0;
             }
         }
-        confirm(checks);
+        confirmBy(checks, search::confirm);
         return checks.stream().map(FileCheck::vector).toList();
     }
 
@@ -294,7 +335,7 @@ public final class Liveness {
             check.offer(rowsBefore[0], batch, search::mayContain);
             rowsBefore[0] += batch.count();
             if (check.pendingHits().size() > GROUP_ROWS) {
-                confirm(List.of(check));
+                confirmBy(List.of(check), search::confirm);
                 check.pack();
             }
         });

@@ -232,7 +232,7 @@ final class CandidateFinder {
         if (Collections.frequency(hits, null) == hits.size()) {
             return keys;
         }
-        search.confirm(hits.stream().filter(Objects::nonNull).toList());
+        view.liveness().confirmHits(hits.stream().filter(Objects::nonNull).toList());
         List<KeyRange> left = new ArrayList<>();
         for (int i = 0; i < hits.size(); i++) {
             KeyRange key = keys.ranges().get(i);

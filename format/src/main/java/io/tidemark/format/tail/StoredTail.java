@@ -4,12 +4,12 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.format.key.HashFilter;
+import io.tidemark.format.run.Search;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ public final class StoredTail {
         }
     }
 
-    private record Sought(Question question, TailHit hit) {}
+    private record Sought(long hash, Question question, TailHit hit) {}
 
     private final KeySetReader keySets;
     private final Scheduler scheduler;
@@ -95,14 +95,15 @@ public final class StoredTail {
     }
 
     private void pass(List<Question> questions) {
-        Map<Long, List<Sought>> byHash = new HashMap<>();
+        List<Sought> byHash = new ArrayList<>();
         for (Question question : questions) {
             for (TailHit hit : question.hits) {
-                byHash.computeIfAbsent(hit.hash, unused -> new ArrayList<>(1)).add(new Sought(question, hit));
+                byHash.add(new Sought(hit.hash, question, hit));
             }
         }
+        byHash.sort(Comparator.comparingLong(Sought::hash));
         HashFilter filter = TailSegment.newFilter(byHash.size());
-        byHash.keySet().forEach(hash -> filter.add(TailSegment.keptBits(hash)));
+        byHash.forEach(sought -> filter.add(TailSegment.keptBits(sought.hash)));
         List<PartKeys> parts = questions.stream()
                 .flatMap(question -> question.parts.stream())
                 .distinct()
@@ -112,7 +113,7 @@ public final class StoredTail {
             long[] hashes = hashesOf(part, questions);
             for (int position = 0; position < hashes.length; position++) {
                 if (filter.mayContain(TailSegment.keptBits(hashes[position]))) {
-                    for (Sought sought : byHash.getOrDefault(hashes[position], List.of())) {
+                    for (Sought sought : withHash(byHash, hashes[position])) {
                         if (sought.question.needs(part)) {
                             sought.hit.consider(new TailEntry(part, position));
                         }
@@ -121,6 +122,11 @@ public final class StoredTail {
             }
             return true;
         });
+    }
+
+    private static List<Sought> withHash(List<Sought> byHash, long hash) {
+        int from = Search.first(0, byHash.size(), i -> byHash.get(i).hash >= hash);
+        return byHash.subList(from, Search.first(0, byHash.size(), i -> byHash.get(i).hash > hash));
     }
 
     /** Cleanup may have taken a key set of one reader's old state, which must not fail the others. */

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A key that may have a write in the tail. Only {@link TailSearch#confirm} can tell whether it has. */
 public final class TailHit {
+    /** With all that a search keeps for it. */
+    public static final int HEAP_BYTES = 256;
+
     final long hash;
     private final byte[] key;
     private final boolean digested;

@@ -53,6 +53,16 @@ public final class TailSearch {
                 : this;
     }
 
+    /** If so, every key that it is asked for is a hit, and {@link #confirm} waits for a pass over the store. */
+    public boolean isInStore() {
+        return inStore != null;
+    }
+
+    /** How many of this many different keys can be hits. */
+    public long mostHitsAmong(long count) {
+        return isInStore() ? count : Math.min(count, tail.keys());
+    }
+
     /** False only if no write has this hash. */
     public boolean mayContain(long hash) {
         return inStore != null || tail.mayContain(hash);
