@@ -170,7 +170,11 @@ public final class Reply extends InputStream {
             }
         } catch (IOException e) {
             giveUp(e);
-        } catch (IllegalStateException cancelled) {
+        } catch (RuntimeException cancelled) {
+            // HttpClient fails in several ways if another thread cancels its request.
+            if (failure == null && !(cancelled instanceof IllegalStateException)) {
+                throw cancelled;
+            }
             giveUp(new IOException(cancelled.getMessage(), cancelled));
         } finally {
             connections.unwatch(this);
