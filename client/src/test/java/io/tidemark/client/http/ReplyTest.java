@@ -27,7 +27,9 @@ class ReplyTest {
         }));
 
         try {
-            assertThatThrownBy(reply.get()::send).isInstanceOf(IOException.class).hasMessage("the server is down");
+            assertThatThrownBy(reply.get()::send)
+                    .isInstanceOf(IOException.class)
+                    .hasMessage("the server is down");
         } finally {
             connections.close();
         }

@@ -185,7 +185,7 @@ final class SourceChecks {
                             mended)
                     .expire(term);
         } else {
-            if (doubt >= state.horizon() && doubt < state.snapshots().lastKey()) {
+            if (doubt >= state.horizon() && doubt < state.snapshots().lastKey() && !Following.hasLost(state, doubt)) {
                 expireIfWrong(head, doubt, depth, false, state.snapshots().lastKey() - 1);
             }
             if (doubtsHistory(state)) {

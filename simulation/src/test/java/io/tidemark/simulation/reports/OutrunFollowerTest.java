@@ -16,11 +16,13 @@ import io.tidemark.simulation.source.ModelSource;
 import io.tidemark.simulation.source.SourceWriter;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
+import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -110,8 +112,34 @@ class OutrunFollowerTest {
         });
     }
 
+    @Test
+    void aLateDoubtOfAnExpiredInstantStopsNoLaterMending() {
+        tell(
+                (story, writer) -> {
+                    writer.appendForNow();
+                    story.client.execute(new FollowCommand.CatchUp());
+                    long wrong = story.state().snapshots().lastKey();
+                    writer.amend();
+                    story.client.execute(new FollowCommand.DoubtInstant(wrong));
+                    story.await("the expiry", () -> Following.hasLost(story.state(), wrong));
+                    story.client.process().sleep(Duration.ofSeconds(10));
+                    long doubtedAt = story.state().instant();
+
+                    story.client.execute(new FollowCommand.DoubtInstant(wrong));
+
+                    story.await(
+                            "a whole comparison",
+                            () -> story.state().following().comparedAt() >= doubtedAt);
+                },
+                Settings.DEFAULT.with(Map.of("task_rows", "1")));
+    }
+
     private static void tell(BiConsumer<Story, SourceWriter> plot) {
-        Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, Settings.DEFAULT, story -> {
+        tell(plot, Settings.DEFAULT);
+    }
+
+    private static void tell(BiConsumer<Story, SourceWriter> plot, Settings settings) {
+        Story.tell(1, Story.schema(List.of(), "id string", "leg long"), Retention.DEFAULT, settings, story -> {
             ModelSource source = story.cluster.source();
             SourceWriter writer =
                     new SourceWriter(source, story.cluster.world(), () -> List.<Object[]>of(row("p", 1L)));
