@@ -11,3 +11,5 @@
 **The cost.** For such a filter each server reads each planned file's footer once, and for a negated bound often the column. The refusal also meets a few filters that would have been right, such as `x != 5` on a group of 1.0 and NaN.
 
 **The test** is `FollowedTest` in `interop/pyiceberg`.
+
+**Cleanup deleted that delete file**, as a test of this fix found, so scans of a partitioned table failed with `FileNotFoundError`. The file must spell its path as the source does, such as `file:/lake` or through a link, and cleanup took that for the path of an expired file. `NamedFiles` now resolves a path that it does not know as the follower does. The test is `NamedFilesTest`.

@@ -126,7 +126,10 @@ public final class IcebergSources implements Sources, AutoCloseable {
 
     @Override
     public List<String> namingOtherFiles(List<ObjectInfo> metadata, TableState state, ParquetFiles parquet) {
-        return new NamedFiles(ownStore, parquet, scheduler).namingOthers(metadata, state);
+        boolean ofIceberg =
+                state.following() != null && !state.following().source().delta();
+        return new NamedFiles(ownStore, parquet, scheduler)
+                .namingOthers(metadata, state, ofIceberg ? io(state)::locate : path -> path);
     }
 
     /** As {@link #look}, in Iceberg's own terms. */

@@ -38,6 +38,7 @@ public final class MetadataFolder {
     private static final long ODD_MIXER = 0x9E3779B97F4A7C15L;
 
     private static final String MANIFEST = "manifest-";
+    private static final String DELETES = "deletes-";
 
     private record SizeOf(OwnObject origin) implements CacheKey {}
 
@@ -99,6 +100,11 @@ public final class MetadataFolder {
         return nameOf(path).startsWith(MANIFEST);
     }
 
+    /** Its other Parquet files have no rows, and so name nothing. */
+    static boolean isDeleteFile(String path) {
+        return nameOf(path).contains(DELETES) && path.endsWith(".parquet");
+    }
+
     private static String nameOf(String path) {
         return path.substring(path.lastIndexOf('/') + 1);
     }
@@ -107,7 +113,7 @@ public final class MetadataFolder {
     public DeleteFile deletes(org.apache.iceberg.DataFile data, long fileId, RoaringBitmap dead) {
         long[] sum = {data.location().hashCode()};
         dead.forEach((int position) -> sum[0] = Long.rotateLeft(sum[0] ^ position, 29) * ODD_MIXER);
-        String name = forThisAddress("deletes-" + fileId + "-" + Long.toHexString(sum[0]) + ".parquet");
+        String name = forThisAddress(DELETES + fileId + "-" + Long.toHexString(sum[0]) + ".parquet");
         long size = ensureDeletes(name, () -> PositionDeletes.encode(data.location(), dead));
         return view.deleteFile(data, path(name), size, dead.getCardinality());
     }
@@ -119,8 +125,7 @@ public final class MetadataFolder {
         StringBuilder content = new StringBuilder();
         // A path can pass to another file, whose dead rows are as many but in other places.
         sorted.forEach((path, dead) -> content.append(path).append(Arrays.toString(dead.toArray())));
-        String name =
-                inAStoreInUse("deletes-" + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet");
+        String name = inAStoreInUse(DELETES + digest(content.toString().getBytes(StandardCharsets.UTF_8)) + ".parquet");
         return FileMetadata.deleteFileBuilder(view.spec(first.specId()))
                 .ofPositionDeletes()
                 .withPath(path(name))

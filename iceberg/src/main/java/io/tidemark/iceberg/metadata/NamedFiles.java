@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
@@ -33,30 +35,46 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
     private static final Schema PATHS = new Schema(Types.NestedField.required(
             2, "data_file", Types.StructType.of(DataFile.FILE_PATH, DataFile.REFERENCED_DATA_FILE)));
 
-    /** Paths in the table's own folders are left out: they hold no values, and each server may spell them its own way. */
-    public List<String> namingOthers(List<ObjectInfo> metadata, TableState state) {
+    /**
+     * Paths in the table's own folders are left out: they hold no values, and each server may spell them its own way.
+     *
+     * @param locate gives the location of a path as the table's source spells it, or throws {@code invalid}
+     */
+    public List<String> namingOthers(List<ObjectInfo> metadata, TableState state, UnaryOperator<String> locate) {
         Set<String> known = state.files()
                 .all()
                 .map(file -> file.source().location())
                 .filter(Locations::isUri)
                 .map(location -> IcebergPaths.of(store, location))
                 .collect(Collectors.toSet());
+        Predicate<String> held = path -> known.contains(path) || leadsToOneOf(known, path, locate);
         return scheduler
                 .map(
                         metadata,
                         PARALLEL_READS,
-                        object -> Optional.of(object.location()).filter(_ -> mayNameOthers(object, known, state)))
+                        object -> Optional.of(object.location()).filter(_ -> mayNameOthers(object, held, state)))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
     }
 
+    private boolean leadsToOneOf(Set<String> known, String path, UnaryOperator<String> locate) {
+        try {
+            return known.contains(IcebergPaths.of(store, locate.apply(path)));
+        } catch (TidemarkException e) {
+            if (e.code() == ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** What cannot be decoded may hold any path, and is made again if a snapshot needs it. */
-    private boolean mayNameOthers(ObjectInfo object, Set<String> known, TableState state) {
+    private boolean mayNameOthers(ObjectInfo object, Predicate<String> held, TableState state) {
         try {
             return pathsIn(object).stream()
                     .anyMatch(path -> isOutdatedCopy(path, state)
-                            || (!known.contains(path) && !path.contains("/" + state.id() + "/")));
+                            || (!path.contains("/" + state.id() + "/") && !held.test(path)));
         } catch (TidemarkException e) {
             if (e.code() != ErrorCode.DAMAGED) {
                 throw e;
@@ -74,12 +92,11 @@ public record NamedFiles(ObjectStore store, ParquetFiles parquet, Scheduler sche
     }
 
     private Set<String> pathsIn(ObjectInfo object) {
-        String name = object.location().substring(object.location().lastIndexOf('/') + 1);
         try {
-            if (name.startsWith("manifest-")) {
+            if (MetadataFolder.isStoredManifest(object.location())) {
                 return pathsInManifest(object.location());
             }
-            return name.endsWith(".parquet") ? PositionDeletes.pathsIn(parquet, object) : Set.of();
+            return MetadataFolder.isDeleteFile(object.location()) ? PositionDeletes.pathsIn(parquet, object) : Set.of();
         } catch (MissingObjectException justCleaned) {
             return Set.of();
         }
