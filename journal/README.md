@@ -217,6 +217,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A followed table differed from its source](bugs/a-followed-table-differed-from-its-source.md)
 - [A follower guessed what its source still had](bugs/a-follower-guessed-what-its-source-still-had.md)
 - [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
+- [A late doubt stopped all comparisons](bugs/a-late-doubt-stopped-all-comparisons.md)
 - [A late follower skipped whole snapshots](bugs/a-late-follower-skipped-whole-snapshots.md)
 - [A moved source kept its deleted rows](bugs/a-moved-source-kept-its-deleted-rows.md)
 - [A plan or a look failed by chance](bugs/a-plan-or-a-look-failed-by-chance.md)
@@ -228,6 +229,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A reused path kept its old entries](bugs/a-reused-path-kept-its-old-entries.md)
 - [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
+- [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
 - [An older Delta table confused two spellings](bugs/an-older-delta-table-confused-two-spellings.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
@@ -266,6 +268,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 **Bugs**
 
 - [Spark's cached table lacked a partition spec](bugs/a-cached-table-lacked-a-spec.md)
+- [A cancelled connect threw a null pointer](bugs/a-cancelled-connect-threw-a-null-pointer.md)
 - [A changelog from before the listed commits was empty](bugs/a-changelog-before-the-cut-was-empty.md)
 - [A changelog left out a deletion of whole files](bugs/a-changelog-left-out-a-deletion.md)
 - [A changelog that ended before the listed commits was empty](bugs/a-changelog-that-ended-before-the-cut-was-empty.md)

@@ -18,6 +18,12 @@ Most fixes since 461ac376 only added tests. These changed a judge or a check. Ea
 | `WipedValuesTest` and `UnclearInputTest` expect a refusal at the commit, and not at the upload. `ImportedValuesTest` commits the part that fixes a unit, and `RepeatedRequestsTest` has lost an excuse. | At least as strict |
 | `RejectedRepeatTest` demands the 503 only for the rejected parts | **Laxer**, on purpose: [a try with new parts](../bugs/a-half-closing-client-could-not-mend-a-commit.md) must pass. |
 | The history check's load sends `Tidemark-Seen` with a limit on a reused name of an index | **Laxer**. It is the upgrade step, and no judge changed. |
+| `SourceReads.awaitMending` and `SourceClaimsTest` demand that the wrong instant expires, where they looked at the horizon | As strict on that instant, but they missed [the snapshots before it](../bugs/sound-snapshots-expired-with-a-faulty-one.md#two-bugs-of-this-fix), which now have tests. |
+| `Auditor.fresh` audits snapshots in doubt as if they were served. In `PassingOverTest` a fault must outlast the retention, and not a minute. | As strict |
+| `UpkeepTest`, `ProgressTest` and `TailSearchTest` demand [the right rows](../bugs/a-backlog-had-reads-refused.md), where they demanded refusals. `IdleTablesTest` and `StepDownPolicyTest` got switches. | As strict |
+| `ExtremesTest` takes [both zeros for equal](../bugs/the-generic-reader-missed-negative-zero.md) | As strict, with a corrected expectation |
+| The client of `ChallengesTest` honours `Max-Age=0`. In `IncrementalReadTest` the read fails, where the search for its time did. | At least as strict |
+| `ReadThenAppendTest` demands a refusal of the second try, whose passing was [a loss](../bugs/one-refusal-let-another-statement-pass.md) | Stricter |
 | `without_refusals_by_old_nodes`, from [the recovered work](the-work-that-ci-refused.md) | **A new allowance**, for new requests while nodes of 0.4.0 or level 3 remain. It stays, since it applies only to runs with old nodes. Nobody else has confirmed that. |
 
 Three more tests failed in the first full run, each for a change that was meant. `StatusPageTest` now expects the quotes of a guarded CSV line. `ArchitectureTest` lists `SnapshotsLost` and who may make it.
@@ -30,16 +36,8 @@ Three more tests failed in the first full run, each for a change that was meant.
 | `TenancyTest`, `LoneWorkerTest`, `SetbackTest`, `DuplicateKeysTest` | Changed with the earlier fixes |
 | `Losses`, `Setbacks`, `RottenOutputs` | Their workloads changed. |
 | Three checks of the simulation | They excuse the instants of `SnapshotsLost`. |
-| `SourceReads.awaitMending`, `SourceClaimsTest` | They demand that the wrong instant expires, where they looked at the horizon. The first also demands that no doubt is left. |
-| `Auditor.fresh` | It audits snapshots in doubt as if they were served. |
-| `PassingOverTest` | A fault must outlast the retention, and not a minute. |
 | `ArchitectureTest` | `ExpiryProof` makes `SnapshotsLost`, in place of `RemovalInquiry`. |
 | The mutations `follow-wrong-history` and `hash-only` | Their edits follow the code. |
-| `ReadThenAppendTest` | It demands a refusal of the second try, whose passing was [a loss](../bugs/one-refusal-let-another-statement-pass.md). |
-| `IncrementalReadTest` | The read fails, where the search for its time did. |
-| `ExtremesTest` | Its oracle takes [both zeros for equal](../bugs/the-generic-reader-missed-negative-zero.md). |
-| `ChallengesTest` | Its client honours `Max-Age=0`, so one test takes its older cookie from a challenge. |
 | `ErasTest` | The oldest record stays, so the slow server rewrites the second. The full store refuses a put-if-absent. |
 | `SeveralStoresTest` | It counts the looks at the log's store apart, which raises a commit's budget by those. |
 | `UnreadableObjectTest`, `LostDeletesTest` | They also break or delete the spare of a record of deletes. |
-| `UpkeepTest`, `ProgressTest`, `TailSearchTest` | They demand [the right rows](../bugs/a-backlog-had-reads-refused.md), where they demanded refusals. The half about isolation moved to `HttpServerTest`. |
