@@ -1,10 +1,12 @@
 import math
 import os
 import pathlib
+import struct
 
 import pandas
 import polars
 import pyarrow as pa
+import pyarrow.parquet as pq
 from cluster import TableTest, call, rows_of
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import BadRequestError
@@ -53,6 +55,26 @@ class FollowedTest(TableTest):
         for condition in ["NOT (x > 0.5)", "NOT (x <= 5.0)", "x IS NAN"]:
             with self.subTest(condition):
                 self.assertEqual(self.ids(condition), [2])
+
+    def test_a_negated_bound_finds_a_nan_that_is_the_upper_bound(self) -> None:
+        rows = pa.table({"id": [1, 2, 3], "x": [5.0, math.nan, 7.3]})
+        for followed in True, False:
+            with self.subTest(followed=followed):
+                self.setUp()
+                path = pathlib.Path(os.environ["LAKE"], self.name, "a.parquet")
+                path.parent.mkdir(parents=True)
+                pq.write_table(rows, path)
+                # Gives the footer the bounds that Spark writes.
+                whole = path.read_bytes()
+                start = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+                path.write_bytes(whole[:start] + whole[start:].replace(struct.pack("<d", 7.3), struct.pack("<d", math.nan)))
+                if followed:
+                    self.source(rows.schema, **{"write.metadata.metrics.default": "counts"}).add_files([path.as_uri()])
+                    self.follow()
+                else:
+                    call("POST", "/iceberg/imports", {"table": self.name, "source": str(path.parent), "format": "parquet"})
+                self.index("id")
+                self.assertEqual(self.ids("NOT (x > 2.0)"), [2])
 
     def test_false_bounds_hide_no_row(self) -> None:
         for followed in True, False:

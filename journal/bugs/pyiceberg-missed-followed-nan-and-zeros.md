@@ -13,3 +13,5 @@
 **The test** is `FollowedTest` in `interop/pyiceberg`.
 
 **Cleanup deleted that delete file**, as a test of this fix found, so scans of a partitioned table failed with `FileNotFoundError`. The file must spell its path as the source does, such as `file:/lake` or through a link, and cleanup took that for the path of an expired file. `NamedFiles` now resolves a path that it does not know as the follower does. The test is `NamedFilesTest`.
+
+**Spark's files still lost their NaN** to `NOT (x > 2)`, on our own tables too. Their upper bound is NaN, which we took for safe, but Arrow skips by the lower bound. A followed file is now searched if either bound is a number. On our own tables such a filter gives the delete file to every planned file of another writer, which costs a put for each. The test is `test_a_negated_bound_finds_a_nan_that_is_the_upper_bound`.

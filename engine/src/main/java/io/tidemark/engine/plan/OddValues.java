@@ -93,7 +93,7 @@ public record OddValues(Storage context) {
     public boolean hidesNaN(ParquetSource file, Column column, boolean anywhere) {
         ParquetFiles parquet = context.parquet();
         return holdsAmong(
-                anywhere ? parquet.rowsThatWouldHideNaN(file, column) : parquet.rowsWithEqualBounds(file, column),
+                anywhere ? parquet.rowsBoundedByANumber(file, column) : parquet.rowsWithEqualBounds(file, column),
                 file,
                 column,
                 Kind.NAN);

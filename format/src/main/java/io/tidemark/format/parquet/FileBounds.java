@@ -85,6 +85,12 @@ final class FileBounds {
         return rowsOfFloats(metadata, projection, FileBounds::endsAtANumber);
     }
 
+    /** The same for either bound. Java's writer gives NaN as the upper one, and Arrow still skips by the lower. */
+    static RoaringBitmap rowsBoundedByANumber(FileMetaData metadata, Projection projection) {
+        return rowsOfFloats(
+                metadata, projection, statistics -> startsAtANumber(statistics) || endsAtANumber(statistics));
+    }
+
     /** The rows of the groups in which floating-point values have equal bounds, as -0.0 and 0.0 are. */
     static RoaringBitmap rowsWithEqualBounds(FileMetaData metadata, Projection projection) {
         return rowsOfFloats(
@@ -114,6 +120,12 @@ final class FileBounds {
             first += group.getNum_rows();
         }
         return rows;
+    }
+
+    private static boolean startsAtANumber(@Nullable Statistics statistics) {
+        return statistics != null
+                && !Double.isNaN(
+                        numberIn(statistics.isSetMin_value() ? statistics.getMin_value() : statistics.getMin()));
     }
 
     private static boolean endsAtANumber(@Nullable Statistics statistics) {

@@ -398,6 +398,11 @@ public final class ParquetFiles {
         return fromFooter(source, List.of(column), FileBounds::rowsBelowANumber);
     }
 
+    /** The rows that Arrow may skip by a bound of the column, even if they hold NaN. */
+    public RoaringBitmap rowsBoundedByANumber(ParquetSource source, Column column) {
+        return fromFooter(source, List.of(column), FileBounds::rowsBoundedByANumber);
+    }
+
     /** The rows for which Arrow takes the column's floating-point value from the statistics. */
     public RoaringBitmap rowsWithEqualBounds(ParquetSource source, Column column) {
         return fromFooter(source, List.of(column), FileBounds::rowsWithEqualBounds);

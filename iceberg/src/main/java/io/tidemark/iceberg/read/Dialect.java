@@ -157,6 +157,16 @@ public enum Dialect {
                         .anyMatch(field -> SourceFilter.isFloating(field.type()));
     }
 
+    /** Arrow takes all values of a row group to lie within its bounds, and so no NaN to meet a negated one. */
+    boolean skipsNaNFor(ClientSchemas schemas, JsonNode filter) {
+        return mayBePython()
+                && filter.findValues("child").stream()
+                        .flatMap(negated -> negated.findParents("term").stream())
+                        .filter(PlanRequest::isBound)
+                        .flatMap(bound -> schemas.meaningsOf(bound.path("term").asText()))
+                        .anyMatch(field -> SourceFilter.isFloating(field.type()));
+    }
+
     private static boolean unsafeToSkipBy(ClientSchemas schemas, String name) {
         return schemas.meaningsOf(name).allMatch(field -> field.type().isPrimitiveType())
                 && schemas.meaningsOf(name)

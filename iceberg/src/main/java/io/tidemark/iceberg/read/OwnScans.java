@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
 import io.tidemark.engine.plan.Filter;
+import io.tidemark.engine.plan.OddValues;
 import io.tidemark.engine.plan.Plan;
 import io.tidemark.engine.plan.Planner;
 import io.tidemark.engine.task.Task;
@@ -222,7 +223,8 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                 file.data(),
                 Stream.ofNullable(file.deletes()).toList(),
                 residuals.apply(file.source().id()));
-        if (!planning.dialect().skipsZerosFor(namesIn(part.filter), part.filter)) {
+        boolean zeros = planning.dialect().skipsZerosFor(namesIn(part.filter), part.filter);
+        if (!zeros && !planning.dialect().skipsNaNFor(namesIn(part.filter), part.filter)) {
             return described.stream().map(task).toList();
         }
         MetadataFolder folder = SnapshotFiles.folderOf(context, table, part.snapshot.timeMillis());
@@ -232,6 +234,9 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
                         PARALLEL_WRITES,
                         file -> task.apply(
                                 file.deletes() != null
+                                                || !(zeros
+                                                        || OddValues.isForeign(
+                                                                file.source().source()))
                                                 || part.copied.contains(
                                                         file.source().id())
                                         ? file

@@ -130,6 +130,11 @@ record PlanRequest(JsonNode json) {
         return copy;
     }
 
+    static boolean isBound(JsonNode predicate) {
+        String type = predicate.path("type").asText();
+        return type.startsWith("lt") || type.startsWith("gt");
+    }
+
     static ObjectNode test(String type, String name) {
         return Json.object().put("type", type).put("term", name);
     }

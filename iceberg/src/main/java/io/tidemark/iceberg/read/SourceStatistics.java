@@ -88,7 +88,7 @@ final class SourceStatistics {
                         .distinct()
                         .flatMap(id -> FieldPaths.withId(state.schema(), id).stream())
                         .toList();
-        boolean negatedBound = negated && (type.startsWith("lt") || type.startsWith("gt"));
+        boolean negatedBound = negated && PlanRequest.isBound(predicate);
         boolean forArrow = false;
         for (Column field : fields) {
             Column column = state.schema().column(field.rootId());
