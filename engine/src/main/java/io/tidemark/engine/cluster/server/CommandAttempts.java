@@ -77,7 +77,8 @@ final class CommandAttempts<R> {
         // A proxy may keep the connection open long after its client has repeated the request elsewhere.
         PastRequests past = new PastRequests(node, known);
         boolean rejected = commit.isOvertaken(0, past);
-        if (rejected) {
+        // After an attempt the rejection may be this very copy's, whose reply was lost.
+        if (rejected && !sent) {
             caller.confirmRetry(known);
         }
         outOfDate |= commit.isOvertaken(sentAt, past) || (rejected && !caller.waiting());

@@ -22,12 +22,14 @@ import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.log.Smile;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.TableState;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,7 @@ class RejectedRepeatTest {
     private final Map<String, Server> reachable = new ConcurrentHashMap<>();
     private final AtomicReference<byte @Nullable []> delayed = new AtomicReference<>();
     private final AtomicReference<Runnable> beforeForwarding = new AtomicReference<>(() -> {});
+    private final AtomicBoolean losingAReply = new AtomicBoolean();
     private volatile boolean delaying;
     private Server sequencer;
     private Server follower;
@@ -132,6 +135,29 @@ class RejectedRepeatTest {
         assertThat(report.repeated()).isFalse();
         assertThat(report).isEqualTo(sequencer.execute("t", COMMIT));
         assertThat(filesInTable()).containsOnlyOnce(FILE);
+    }
+
+    @Test
+    void aFirstTryIsNotTakenForALateCopyIfItsServerMissesTheRejection() {
+        Caller withNoHeader = new Caller() {
+            @Override
+            public boolean waiting() {
+                return true;
+            }
+
+            @Override
+            public void confirmRetry(TableState table) {
+                throw ErrorCode.INVALID.error("It was rejected before");
+            }
+        };
+        losingAReply.set(true);
+
+        assertThatThrownBy(() -> follower.execute("t", COMMIT, withNoHeader))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        putFile();
+        assertThatThrownBy(() -> follower.execute("t", COMMIT, withNoHeader)).hasMessageContaining("rejected before");
+        assertThat(filesInTable()).doesNotContain(FILE);
     }
 
     @Test
@@ -224,8 +250,12 @@ class RejectedRepeatTest {
             throw ErrorCode.UNAVAILABLE.error("No reply in time");
         }
 
-        return Optional.ofNullable(reachable.get(url))
+        byte[] reply = Optional.ofNullable(reachable.get(url))
                 .orElseThrow(() -> ErrorCode.UNAVAILABLE.error(url + " is down"))
                 .handle(message);
+        if (Smile.read(message, Message.class) instanceof Message.Forward && losingAReply.getAndSet(false)) {
+            throw ErrorCode.UNAVAILABLE.error("No reply in time");
+        }
+        return reply;
     }
 }
