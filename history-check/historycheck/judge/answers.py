@@ -14,6 +14,7 @@ from .builds import Build
 from .commits import Commit
 from .keys import matching_keys, row_matcher
 from .model import Model, rank
+from .timeline import Timeline
 from .verdict import Promise, Verdict
 
 _STAMP = ALL_COLUMNS.index("stamp")
@@ -66,7 +67,7 @@ def judge_answers(
             _judge_use_of_entries(answer, build, definition["key"], verdict)
             answers.append(answer)
     answers.sort(key=lambda answer: answer.instant)
-    _compare_all(definition, answers, commits, deleted, verdict)
+    _compare_all(definition, answers, commits, Timeline(calls), deleted, verdict)
     by_order = defaultdict(list)
     for answer in answers:
         if answer.pages[0].kind == "lookup":
@@ -77,10 +78,15 @@ def judge_answers(
 
 
 def _compare_all(
-    definition: Json, answers: list[Answer], commits: list[Commit], deleted: dict[int, set[Row]], verdict: Verdict
+    definition: Json,
+    answers: list[Answer],
+    commits: list[Commit],
+    timeline: Timeline,
+    deleted: dict[int, set[Row]],
+    verdict: Verdict,
 ) -> None:
     placed = [(float(call.reply["instant"]), commit) for commit in commits if (call := commit.acknowledgement)]
-    doubtful = _place_by_first_sighting([commit for commit in commits if commit.in_doubt], answers)
+    doubtful = _place_in_doubt([commit for commit in commits if commit.in_doubt], timeline, answers)
     pending: list[tuple[float, Commit | set[Row]]] = [*placed, *doubtful, *deleted.items()]
     pending.sort(key=lambda entry: entry[0], reverse=True)
     model = Model(definition)
@@ -138,15 +144,18 @@ def _judge_order_of_values(answer: Answer, key: list[str], verdict: Verdict) -> 
         verdict.require(Promise.ONE_ORDER, in_order, first, "gave its values out of order, or skipped one")
 
 
-def _place_by_first_sighting(commits: list[Commit], answers: list[Answer]) -> list[tuple[float, Commit]]:
-    """A commit in doubt may be absent. From the first instant that shows any of its rows, it must be there whole."""
+def _place_in_doubt(commits: list[Commit], timeline: Timeline, answers: list[Answer]) -> list[tuple[float, Commit]]:
+    """Such a commit may be absent. It must be there whole from its event, or from the first sight of a row of it."""
+    shown = {event["detail"]: at for at, event in timeline.events.items() if event["kind"] == "commit"}
     sightings: dict[str, float] = {}
     for answer in answers if commits else []:
         for row in answer.rows:
             sightings.setdefault(row[_STAMP], answer.instant)
-    return [
-        (min((sightings.get(row[_STAMP], inf) for row in _written(commit)), default=inf), commit) for commit in commits
-    ]
+
+    def first_sight(commit: Commit) -> float:
+        return min((sightings.get(row[_STAMP], inf) for row in _written(commit)), default=inf)
+
+    return [(shown.get(commit.first.request["request_id"], first_sight(commit)), commit) for commit in commits]
 
 
 def _order_of(answer: Answer) -> tuple[int, str]:
