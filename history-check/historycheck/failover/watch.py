@@ -25,7 +25,7 @@ class Watch:
         sample = self._insist("scan", {"limit": 5000})
         if not sample.ok:
             raise SystemExit(f"Cannot read keys to look up, before any fault: {sample.reply}. Use larger machines.")
-        self._keys = itertools.cycle(row[0] for row in sample.reply["rows"])
+        self._keys = itertools.cycle([row[0] for row in sample.reply["rows"]])
         self._done = threading.Event()
 
     def run(self, turn_count: int) -> list[Fault]:
@@ -76,7 +76,7 @@ class Watch:
 
     def _build(self) -> None:
         while not self._done.is_set():
-            self._insist("create_index", {"name": INDEX, "columns": ["weight_grams"]})
+            self._insist("create_index", {"name": INDEX, "columns": ["weight_grams"]}, {"tag": uuid.uuid4().hex})
             while not self._done.wait(0.3) and self._insist("status", {}).reply.get("state") == "building":
                 pass
             self._drop()
@@ -90,9 +90,9 @@ class Watch:
                 return
             sleep_until(call.start + _PROBE_SECONDS)
 
-    def _insist(self, kind: str, request: Json) -> Call:
+    def _insist(self, kind: str, request: Json, note: Json | None = None) -> Call:
         deadline = now() + 60
-        while (call := self._call(kind, request)).unknown and now() < deadline:
+        while (call := self._call(kind, request, note=note)).unknown and now() < deadline:
             sleep_until(call.start + _PROBE_SECONDS)
         return call
 
