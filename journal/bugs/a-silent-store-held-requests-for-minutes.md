@@ -7,8 +7,21 @@
 **Fix.** A limit on the look at the log would have left out uploads, creations and the catalog. A shorter time-out in the SDK would fail long listings that work. So the limit is where a server calls its store, in `Patience`: once a store has answered nothing at all for 10 s, a wait ends with `unavailable` within about a second.
 The request goes on, so a store that comes back slow is noticed, and a put may still land, as after any time-out. Meanwhile the store gets two requests a second, or the hanging ones would use up the connections. All four requests of the script got 503 after 10 or 11 s.
 
-**What is left.** Deletes, listings of a table's files, and transfers of over 512 KiB that have begun still wait for the SDK, except for an upload's last step. So do reads that begin in those 10 s while 256 others hang.
+That left deletes, listings of a table's files, transfers of over 512 KiB, imported files and all of a worker's requests waiting for the SDK.
 
 **Cost.** A server's small puts copy their bytes, and they and its uploads change threads.
 
 **Test.** `SilentStoreTest` hangs each kind of request, and also shows that a store which takes 8 s is waited for.
+
+## The deadline is now in the HTTP client
+
+Every S3 client sends through `Deadline`, so no caller can leave it out. After 2 s with no answer it pings the bucket, and after 10 s it closes the connections of all requests that wait. They fail with no further attempt.
+A thread for each request would have needed a copy of every large buffer. A long listing still works, since its store answers the pings. A body that nobody takes is sent again after 32 s, where it had no limit at all.
+
+I first threw a subclass of the SDK's exception, but the SDK builds that anew and the class was lost. The mark is now its cause.
+
+**Cost.** Two HEAD requests a second go out while a store has answered nothing for 2 s.
+
+**Test.** `S3SilenceTest` hangs nine kinds of call, beside a listing of 12 s that must succeed.
+
+**What is left.** A call to a folder whose mount hangs cannot be broken off.

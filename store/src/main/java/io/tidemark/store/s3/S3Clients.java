@@ -1,15 +1,19 @@
 package io.tidemark.store.s3;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.Scheduler;
+import io.tidemark.core.SystemScheduler;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -21,12 +25,15 @@ import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.AttributeMap;
 
 /** Builds SDK clients: credentials, region, connection pool, time-outs and retries. */
 public final class S3Clients {
     private static final int MAX_CONNECTIONS = 1024;
     private static final int MAX_ATTEMPTS = 6;
     private static final int CONDITIONAL_REQUEST_CONFLICT = 409;
+    private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(20);
+    private static final Scheduler CLOCK = new SystemScheduler();
 
     private S3Clients() {}
 
@@ -42,15 +49,10 @@ public final class S3Clients {
 
     static S3Client create(S3Address place, Consumer<S3ClientBuilder> identity) {
         URI endpoint = endpointOrDefault(place.endpoint());
+        CompletableFuture<S3Client> built = new CompletableFuture<>();
         S3ClientBuilder builder = S3Client.builder()
                 .region(region(endpoint == null))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
-                        .connectionTimeout(Duration.ofSeconds(3))
-                        .socketTimeout(Duration.ofSeconds(20))
-                        .connectionAcquisitionTimeout(Duration.ofSeconds(30))
-                        .connectionMaxIdleTime(Duration.ofSeconds(15))
-                        .tcpKeepAlive(true))
+                .httpClientBuilder(new Connections(() -> ping(built.join(), place)))
                 // Puts carry a CRC32C that we compute in one pass, and stored formats check their own bytes on reading.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -64,9 +66,34 @@ public final class S3Clients {
                     Optional.ofNullable(place.encryption()).ifPresent(configuration::addExecutionInterceptor);
                 });
         identity.accept(builder);
-        return endpoint == null
-                ? builder.crossRegionAccessEnabled(true).build()
-                : builder.endpointOverride(endpoint).forcePathStyle(true).build();
+        built.complete(
+                endpoint == null
+                        ? builder.crossRegionAccessEnabled(true).build()
+                        : builder.endpointOverride(endpoint)
+                                .forcePathStyle(true)
+                                .build());
+        return built.join();
+    }
+
+    private record Connections(Runnable ping) implements SdkHttpClient.Builder<Connections> {
+        @Override
+        public SdkHttpClient buildWithDefaults(AttributeMap defaults) {
+            SdkHttpClient pool = Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTIONS)
+                    .connectionTimeout(Duration.ofSeconds(3))
+                    .socketTimeout(LONGEST_ATTEMPT)
+                    .connectionAcquisitionTimeout(Duration.ofSeconds(30))
+                    .connectionMaxIdleTime(Duration.ofSeconds(15))
+                    .tcpKeepAlive(true)
+                    .buildWithDefaults(defaults);
+            return new Deadline(pool, CLOCK, ping);
+        }
+    }
+
+    /** A refusal is an answer too, so this needs no permission. */
+    private static void ping(S3Client client, S3Address place) {
+        client.headBucket(head ->
+                head.bucket(place.bucket()).overrideConfiguration(call -> call.apiCallTimeout(LONGEST_ATTEMPT)));
     }
 
     private static RetryStrategy retries() {

@@ -67,7 +67,9 @@ public final class S3Errors {
                 return false;
             }
             fromSdk |= cause instanceof SdkException;
-            unreachable |= cause instanceof IOException || cause instanceof RetryableException;
+            unreachable |= cause instanceof IOException
+                    || cause instanceof RetryableException
+                    || cause instanceof Deadline.Passed;
         }
         return fromSdk && unreachable;
     }
