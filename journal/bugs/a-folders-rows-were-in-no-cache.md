@@ -5,8 +5,8 @@
 **Cause.** Only distant stores have the disk cache, since the operating system caches a folder.
 
 **Fix.** A server keeps its last small reads of that folder in memory (`LastReads`), and uses them only when the store is away. So a lost or changed file is noticed as before. The disk cache would have copied gigabytes from one local disk to another.
-A read of over 256 KiB or 16 ranges is not kept, and still fails.
+At first it kept no read of over 256 KiB or 16 ranges, and only one read a millisecond, so a larger lookup still failed. Now it keeps any read that fits, and a calm server saves up its allowance for a second.
 
-**Cost.** It takes up to a 128th of the heap, and one copy a millisecond. The time was not measured.
+**Cost.** It takes up to a 128th of the heap, and up to two copies or 64 KB a millisecond. The time was not measured.
 
 **Test.** `LastReadsTest`.

@@ -18,22 +18,26 @@ import java.util.function.ObjIntConsumer;
 
 /**
  * A folder needs no cache to be quick. But reads of known instants are to go on while the main store is away, so its last
- * small reads are kept, and used only then.
+ * reads are kept, and used only then.
  */
 public final class LastReads extends ForwardingStore {
-    private static final int MOST_PARTS = 16;
-    private static final int MOST_BYTES = 256 << 10;
-    private static final int PART_OVERHEAD_BYTES = 512;
+    private static final int READ_OVERHEAD_BYTES = 512;
+    private static final int PART_OVERHEAD_BYTES = 80;
 
-    /** Lookups spend little of their time on copies. */
-    private static final Duration BETWEEN_COPIES = Duration.ofMillis(1);
+    /** Lookups spend little of their time on copies. A calm server saves up enough to keep all the reads of one. */
+    private static final int NANOS_PER_COPIED_BYTE = 16;
+
+    private static final int NANOS_PER_COPY = 500_000;
+    private static final long MOST_SAVED_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Cache<Excerpt, byte[][]> kept;
-    private volatile long copiedNanos;
+    private final long budgetBytes;
+    private volatile long paidNanos;
 
     public LastReads(ObjectStore inner, long budgetBytes, Scheduler scheduler) {
         super(inner);
-        this.copiedNanos = scheduler.nanoTime() - BETWEEN_COPIES.toNanos();
+        this.budgetBytes = budgetBytes;
+        this.paidNanos = scheduler.nanoTime() - MOST_SAVED_NANOS;
         this.kept = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .expireAfterWrite(DiskCache.LONGEST_STAY)
@@ -79,19 +83,18 @@ public final class LastReads extends ForwardingStore {
     }
 
     private boolean wants(Excerpt excerpt, Scheduler scheduler) {
-        boolean wanted = scheduler.since(copiedNanos).compareTo(BETWEEN_COPIES) >= 0
-                && isKeepable(excerpt)
-                && kept.getIfPresent(excerpt) == null;
+        long now = scheduler.nanoTime();
+        long saved = Math.min(now - paidNanos, MOST_SAVED_NANOS);
+        boolean wanted = saved >= 0 && isKeepable(excerpt) && kept.getIfPresent(excerpt) == null;
         if (wanted) {
-            copiedNanos = scheduler.nanoTime();
+            paidNanos = now - saved + NANOS_PER_COPY + NANOS_PER_COPIED_BYTE * weightOf(excerpt);
         }
         return wanted;
     }
 
     private boolean isKeepable(Excerpt excerpt) {
         String location = excerpt.extent().location();
-        return excerpt.parts().size() <= MOST_PARTS
-                && weightOf(excerpt) <= MOST_BYTES
+        return weightOf(excerpt) <= budgetBytes
                 && !Locations.isUri(location)
                 && health().furtherStoreOf(location).isEmpty();
     }
@@ -105,9 +108,10 @@ public final class LastReads extends ForwardingStore {
     }
 
     private static long weightOf(Excerpt excerpt) {
-        return excerpt.parts().stream()
-                .mapToLong(part -> part.length() + PART_OVERHEAD_BYTES)
-                .sum();
+        return READ_OVERHEAD_BYTES
+                + excerpt.parts().stream()
+                        .mapToLong(part -> part.length() + PART_OVERHEAD_BYTES)
+                        .sum();
     }
 
     private static byte[] copyOf(ByteBuffer part) {
