@@ -20,3 +20,8 @@ Simply ceasing to vouch would have been less code, but then each hiccup of the w
 **Cost.** A server that alone gets no answer from the main store for about 1.5 s stands down for 10 s.
 
 **Test.** `StepDownPolicyTest.aSequencerWhoseMainStoreAloneFallsSilentGivesUpTheTable`.
+
+## Puts that failed alone
+
+A later run on a crowded machine took 3.1 s with the connections cut, and 3.7 s when the main store gave 503 only for puts. Its answers to reads hid the silence. So the log's puts are now watched by themselves, with a small put when in doubt.
+And a server that was offered a table no longer waits 0.8 s to see that its log has stopped. `SilentStoreTest.aStoreThatAnswersOnlyReadsIsSilentToASequencer` shows the first.

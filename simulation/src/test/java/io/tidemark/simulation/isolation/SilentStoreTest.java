@@ -26,12 +26,13 @@ import org.junit.jupiter.api.Test;
 class SilentStoreTest {
     private final World world = new World(1, null);
     private final SimulatedProcess server = new SimulatedProcess(world, new Faults(world), "server");
+    private boolean answersStats;
     private Duration delay = Duration.ZERO;
     private final WatchedStore watched = new WatchedStore(
             new ForwardingStore(new MemoryStore()) {
                 @Override
                 protected <T> T around(RequestKind kind, Supplier<T> request, ToLongFunction<T> bytes) {
-                    server.sleep(delay);
+                    server.sleep(kind == RequestKind.STAT && answersStats ? Duration.ZERO : delay);
                     return request.get();
                 }
             },
@@ -83,6 +84,30 @@ class SilentStoreTest {
             delay = Duration.ofSeconds(8);
             requests.forEach(Runnable::run);
         });
+    }
+
+    @Test
+    void aStoreThatAnswersOnlyReadsIsSilentToASequencer() {
+        tell(() -> {
+            answersStats = true;
+            delay = Duration.ofMinutes(2);
+            server.start(() -> watched.putIfAbsent("log/t/slots/1", new byte[1]));
+            assertThat(isSilentAfterThreeLooks()).isTrue();
+
+            // Now it is only that one put which hangs.
+            delay = Duration.ZERO;
+            assertThat(isSilentAfterThreeLooks()).isFalse();
+        });
+    }
+
+    private boolean isSilentAfterThreeLooks() {
+        boolean silent = false;
+        for (int look = 0; look < 3; look++) {
+            server.sleep(Duration.ofMillis(500));
+            watched.stat("a");
+            silent = !health.silences().isEmpty();
+        }
+        return silent;
     }
 
     private void tell(Runnable script) {

@@ -48,6 +48,9 @@ public final class WatchedStore extends ForwardingStore {
     private final Deque<Duration> writeTimes = new ArrayDeque<>();
     private final @Nullable Presence presence;
     private final Silence silence;
+    /** A store may go on answering reads. */
+    private final Silence logSilence;
+
     private final boolean doubtsAbsence;
     private final boolean bucket;
     private volatile @Nullable Runnable unpassedCheck;
@@ -69,6 +72,7 @@ public final class WatchedStore extends ForwardingStore {
         this.logPuts = new Outstanding(scheduler);
         this.listings = new Outstanding(scheduler);
         this.silence = new Silence(scheduler);
+        this.logSilence = new Silence(scheduler);
         this.unpassedCheck = check;
         this.presence = check == null ? null : new Presence(scheduler, claimed(() -> requireClaim(inner)));
     }
@@ -117,7 +121,15 @@ public final class WatchedStore extends ForwardingStore {
         if (silence.hasLasted(DOUBT) && !silence.hasLasted(LONG_SILENCE)) {
             scheduler.fork(() -> stat(CLAIM));
         }
-        return silence.hasLasted(SILENCE);
+        // Later the failures of its puts are a lasting trouble.
+        boolean doubtsPuts = logSilence.hasLasted(DOUBT) && !logSilence.hasLasted(LONG_SILENCE);
+        if (doubtsPuts) {
+            scheduler.fork(() -> logSilence.during(() -> {
+                inner.put(PROBE, new byte[0]);
+                return true;
+            }));
+        }
+        return silence.hasLasted(SILENCE) || (doubtsPuts && logSilence.hasLasted(SILENCE));
     }
 
     String whySilent() {
@@ -160,7 +172,7 @@ public final class WatchedStore extends ForwardingStore {
         return switch (kind) {
             case READ -> watch(reads, bytes, checked(doubtingAbsence(request)));
             case PUT, UPLOAD -> watch(writes, bytes, checked(request));
-            case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(request));
+            case PUT_IF_ABSENT -> watch(logPuts, bytes, checked(() -> logSilence.during(request)));
             default -> super.around(kind, bytes, request);
         };
     }
