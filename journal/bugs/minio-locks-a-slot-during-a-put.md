@@ -1,6 +1,6 @@
 # MinIO locks a slot while a put's body is on its way
 
-**Found by** an outside test of stores (`known-bugs/stores/01` and `02`). It is open.
+**Found by** an outside test of stores (`stores/01` and `02`). It is [fixed](#a-draft-goes-ahead-of-each-slot), except for the first and last slots of a term.
 
 **Cause.** MinIO locks the key of a conditional put before it reads the body. If the sender is cut off in between, every GET, HEAD and put of that key waits until MinIO drops the connection, after 30 s. The fence needs that very key.
 
@@ -29,3 +29,30 @@ One writer's p99 rose from about 40 to 73 ms, in one run on a busy machine. A te
 - A server died between a slot's part and its completion, and MinIO restarted and forgot its list of uploads. A purge then reported nothing left, while an erased value stayed on MinIO's disk.
 - At 150 ms a request, the three round trips made locked steps last 1.1 s with no fault.
 - By MinIO's source, each completion waits for up to 2.2 s while one node of its cluster is down. That was not run.
+
+## A draft goes ahead of each slot
+
+A stalled put may still land, so nobody may give its slot to another batch. But anybody may decide it for the *same* batch, and a slot's copy already does that. What a successor lacked was the batch.
+
+- On MinIO the sequencer first puts the batch as a draft, with no condition and so with no lock. The slot follows, and then its copy, so at most one of them is locked.
+- If the slot's put stalls, the sequencer marks a hole, puts the copy, and goes on. A successor that finds the slot locked does the same with the draft. That is no different from the sequencer's own copy landing late.
+- A read of a locked name asks a listing after 200 ms, which shows that it is absent.
+
+Drafts are ordinary objects beside the copies, so every trim lists and deletes them. Three rules came from reasoning about what could go wrong.
+
+| Rule | Reason |
+| --- | --- |
+| An earlier hole is filled before the next is made | A reader looks only twice, so two holes could give a stale read. |
+| A trim first fills the holes, and so waits for the lock | Or the stalled put would land after a purge, with erased values. |
+| No draft is used in the first takeover after a restore | Its instants may have gone to another batch. |
+
+I looked for a way with one round trip and found none. An acknowledgement needs a condition that comes with the body, which locks, or after it. An arbiter with no body would take two, but every reader would need a new format.
+
+**Result.** The locked steps of `stores/01` took 469 to 582 ms on a crowded machine. In `stores/02` the other server committed after 2.5 s, and looked up after 0.4 s.
+
+**Cost.** On MinIO at feature level 5 a slot takes three puts in turn, where it took two side by side, and the log takes half as much room again between trims. Other stores are written as before.
+
+**What is left.** A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
+
+**Tests.** `StalledPutTest`, `WrappersTest.aListingAnswersForANameThatAStalledPutHasLocked`, and a quarter of the random seeds. The mutations are `one-hole`, `hole-won` and `hole-filled`.
+The oracle had refused any slot after one with only a copy. It now allows one that is marked, checks what lands in it, and refuses a second.

@@ -332,6 +332,11 @@ public final class ClusterStore implements ObjectStore {
     }
 
     @Override
+    public boolean locksNames(String location) {
+        return holder(location).locksNames(location);
+    }
+
+    @Override
     public String uriOf(String location) {
         if (Locations.isUri(location)) {
             return location;

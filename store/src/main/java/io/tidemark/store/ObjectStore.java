@@ -96,6 +96,11 @@ public interface ObjectStore extends AutoCloseable {
         return false;
     }
 
+    /** Whether a put-if-absent that has stalled on its way holds up all other requests for that name, as on MinIO. */
+    default boolean locksNames(String location) {
+        return false;
+    }
+
     default StoreHealth health() {
         return StoreHealth.UNWATCHED;
     }

@@ -33,6 +33,35 @@ class WrappersTest extends StoreContract {
     }
 
     @Test
+    void aListingAnswersForANameThatAStalledPutHasLocked() {
+        CompletableFuture<Boolean> unlocked = new CompletableFuture<>();
+        ObjectStore objects = new MemoryStore();
+        IntStream.of(19, 20, 22).forEach(slot -> objects.put("log/t/slots/" + slot, bytes(1)));
+        ObjectStore hedged = new HedgedStore(
+                new ForwardingStore(objects) {
+                    @Override
+                    public boolean locksNames(String location) {
+                        return true;
+                    }
+
+                    @Override
+                    protected ObjectStore holder(String location) {
+                        assertThat(scheduler.awaitDone(unlocked, Duration.ofSeconds(30)))
+                                .isTrue();
+                        return inner;
+                    }
+                },
+                scheduler);
+        CompletableFuture<byte[]> present = scheduler.fork(() -> hedged.get("log/t/slots/20"));
+
+        assertThat(hedged.stat("log/t/slots/21")).isEmpty();
+        assertThatThrownBy(() -> hedged.get("log/t/slots/23")).isInstanceOf(MissingObjectException.class);
+
+        unlocked.complete(true);
+        assertThat(scheduler.await(present)).isEqualTo(bytes(1));
+    }
+
+    @Test
     void countsRequestsAndBytesByKind() {
         CountingStore counting = new CountingStore(new MemoryStore());
         counting.put("a", bytes(10));

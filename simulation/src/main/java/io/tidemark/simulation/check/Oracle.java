@@ -78,6 +78,9 @@ public final class Oracle implements StoreWatcher {
     private final List<TableState> statesBySlot = new ArrayList<>(List.of(TableState.UNBORN));
     private long slots;
     private byte @Nullable [] onlyCopied;
+    /** The slot that the log has passed while it had only its copy, with that copy. */
+    private final Map<Long, byte[]> hole = new HashMap<>();
+
     private @Nullable ModelSource source;
     private long acknowledged;
     private boolean storeIsFull;
@@ -331,13 +334,22 @@ public final class Oracle implements StoreWatcher {
             if (!copy && slot == slots && onlyCopied != null) {
                 Violation.unless(Arrays.equals(onlyCopied, bytes), () -> "Slot " + slot + " is not what its copy was");
                 onlyCopied = null;
+            } else if (!copy && hole.containsKey(slot)) {
+                Violation.unless(
+                        Arrays.equals(hole.remove(slot), bytes), () -> "Slot " + slot + " is not what its copy was");
             } else {
                 world.reachIf(!copy, RarePath.TRIMMED_SLOT_WON_AGAIN);
             }
             return;
         }
-        Violation.unless(
-                onlyCopied == null || isLastSlotTrimmed(), () -> "Slot " + slot + " follows one that has only a copy");
+        if (onlyCopied != null && !isLastSlotTrimmed()) {
+            String mark = Witness.folderOf(state().id()) + "copies/holes/%016d".formatted(slots);
+            Violation.unless(
+                    objects.stat(mark).isPresent(), () -> "Slot " + slot + " follows one that has only a copy");
+            world.reach(RarePath.LOG_PASSED_A_HOLE);
+            hole.put(slots, onlyCopied);
+        }
+        Violation.unless(!copy || hole.isEmpty(), () -> "Slot " + slot + " has only a copy, as has " + hole.keySet());
         onlyCopied = copy ? bytes : null;
         Violation.unless(slot == ++slots, () -> "Slot " + slot + " was written before slot " + slots);
         Batch batch = TableLog.decode(bytes, location);

@@ -43,7 +43,27 @@ final class CopyMutations {
                     "copy-stored",
                     "A successor first stores a slot that has only its copy",
                     "Fence after the hole",
-                    new Edit("SlotWriter", "log.storeFromItsCopy(before.slot());", "")));
+                    new Edit("SlotWriter", "log.storeFromItsCopy(before.slot());", "")),
+            new Mutation(
+                    "one-hole",
+                    "A log has at most one slot with only its copy",
+                    "Leave the earlier one open",
+                    new Edit("StalledSlots", "fillHolesThrough(slot - 1);", "")),
+            new Mutation(
+                            "hole-won",
+                            "A stalled slot is passed only if its copy has won",
+                            "Take any answer for a win",
+                            new Edit(
+                                    "StalledSlots",
+                                    "log.copies().put(slot, batch)",
+                                    "log.copies().put(slot, batch) || true"))
+                    .shownBy("StalledPutTest#aClaimed*"),
+            new Mutation(
+                            "hole-filled",
+                            "A trim first waits for a stalled put",
+                            "Trim around it",
+                            new Edit("TableLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
+                    .shownBy("StalledPutTest#aTrim*"));
 
     private CopyMutations() {}
 }

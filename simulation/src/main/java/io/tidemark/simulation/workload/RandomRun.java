@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 /** One seed's story: random tables, a random cluster and crowd of users, some tens of seconds of faults, and a calm end. */
 public final class RandomRun {
     private static final double SHARE_WITH_SEVERAL_STORES = 0.1;
+    private static final double SHARE_WITH_LOCKED_NAMES = 0.3;
 
     private final World world;
     private final Dice dice;
@@ -52,6 +53,8 @@ public final class RandomRun {
         this.rows = new RowMaker(dice);
         if (dice.chance(SHARE_WITH_SEVERAL_STORES)) {
             cluster.addStores(dice.between(1, 2), dice.among(0, 0, 2));
+        } else if (dice.chance(SHARE_WITH_LOCKED_NAMES)) {
+            cluster.faults().letStoreLockNames();
         }
     }
 

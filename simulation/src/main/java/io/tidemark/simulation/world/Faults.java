@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -34,6 +35,8 @@ public final class Faults {
     private final List<String> hidden = new ArrayList<>();
     private final Map<String, Long> wrongBytes = new HashMap<>();
     private final List<Predicate<String>> swallowed = new ArrayList<>();
+    private final List<String> locked = new ArrayList<>();
+    private boolean storeLocksNames;
     private Rates rates = Rates.NONE;
     private Duration clockStop = Duration.ZERO;
 
@@ -128,6 +131,28 @@ public final class Faults {
             world.reach(RarePath.PUT_SWALLOWED);
         }
         return lost;
+    }
+
+    /** As on MinIO, a name is then locked while a put-if-absent of it is on its way. Only pings wait for that. */
+    public void letStoreLockNames() {
+        storeLocksNames = true;
+    }
+
+    boolean storeLocksNames() {
+        return storeLocksNames;
+    }
+
+    boolean isLocked(String location) {
+        return storeLocksNames && locked.contains(location);
+    }
+
+    boolean locking(String location, BooleanSupplier put) {
+        locked.add(location);
+        try {
+            return put.getAsBoolean();
+        } finally {
+            locked.remove(location);
+        }
     }
 
     public Hold holdNext(Predicate<Call> matches) {

@@ -73,7 +73,24 @@ public final class RemoteStore implements ObjectStore {
     }
 
     @Override
+    public boolean locksNames(String location) {
+        return faults.storeLocksNames();
+    }
+
+    @Override
+    public void ping(String location) {
+        if (faults.isLocked(location)) {
+            process.sleep(Duration.ofSeconds(1));
+        }
+        ObjectStore.super.ping(location);
+    }
+
+    @Override
     public boolean putIfAbsent(String location, byte[] bytes) {
+        return faults.locking(location, () -> sendPutIfAbsent(location, bytes));
+    }
+
+    private boolean sendPutIfAbsent(String location, byte[] bytes) {
         Call call = new Call(process.name(), Call.STORE, Call.Verb.PUT_IF_ABSENT, location);
         return send(call, () -> {
             if (faults.swallows(location)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.ReadPin;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.timeline.state.Retention;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOffSequencerTest {
     private static final int TURNS = 14;
@@ -74,6 +77,44 @@ class CutOffSequencerTest {
 
             assertThat(story.state().leader().epoch()).isGreaterThan(epoch);
             writers.forEach(story::outcomeOf);
+        });
+    }
+
+    /** Reads make the sequencer's side seat a panel of its own, at a worse or a better moment. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000, 2000, 3000})
+    void aServerThatReachesNoOtherNodeCommitsWithASecondToSpare(int millisUntilReads) {
+        Story.tellOfQuickNodes(1, 2, Story.schema(List.of(), "id long"), story -> {
+            story.write(Story.row(0L));
+            Write write = story.request(story.upload(story.spec(), Story.row(1L)));
+            Machine first = story.cluster.sequencer();
+            Machine other =
+                    story.cluster.servers().get(1 - story.cluster.servers().indexOf(first));
+            story.client.process().sleep(Duration.ofSeconds(12));
+            story.client.through(other).table();
+            story.cluster.machines().stream()
+                    .filter(node -> !node.equals(other))
+                    .forEach(node -> {
+                        story.cluster.faults().cut(node.name(), other.name(), Duration.ofSeconds(20));
+                        story.cluster.faults().cut(other.name(), node.name(), Duration.ofSeconds(20));
+                    });
+            CompletableFuture<Long> commit =
+                    story.meanwhile(client -> client.through(other).commit(write));
+            CompletableFuture<?> load = story.meanwhile(client -> {
+                long began = client.process().nanoTime();
+                while (!commit.isDone()) {
+                    client.through(first).execute(new ReadPin.Take());
+                    if (client.process().since(began).toMillis() >= millisUntilReads) {
+                        client.through(first).table();
+                    }
+                }
+                return true;
+            });
+
+            assertThat(story.client.process().awaitDone(commit, Duration.ofSeconds(7)))
+                    .isTrue();
+            story.cluster.faults().heal();
+            story.outcomeOf(load);
         });
     }
 

@@ -18,8 +18,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -40,11 +42,15 @@ public final class S3Store implements ObjectStore {
     /** A store may say nothing while it copies, and a request times out after 20 s of silence. */
     private static final long LARGEST_COPY_BYTES = 600L << 20;
 
+    /** A proxy may replace the header that names the server. */
+    private static final Pattern MINIOS_HOST_ID = Pattern.compile("[0-9a-f]{64}");
+
     private final S3Address root;
     private final Optional<String> remoteHost;
     private final Optional<String> queuingHost;
     private final S3Client client;
     private final S3Reads reads;
+    private volatile boolean isMinio;
 
     public S3Store(S3Address root) {
         this(root, client -> {});
@@ -99,12 +105,16 @@ public final class S3Store implements ObjectStore {
         return S3Errors.call("write", object, () -> {
             try {
                 // Log entries are small, so they keep the SDK's own checksum and a signature over the body.
-                client.putObject(
-                        put -> put.bucket(object.bucket())
-                                .key(object.key())
-                                .ifNoneMatch("*")
-                                .checksumAlgorithm(ChecksumAlgorithm.CRC32),
-                        new Payload(bytes, bytes.length).body());
+                SdkHttpResponse reply = client.putObject(
+                                put -> put.bucket(object.bucket())
+                                        .key(object.key())
+                                        .ifNoneMatch("*")
+                                        .checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                                new Payload(bytes, bytes.length).body())
+                        .sdkHttpResponse();
+                if (!isMinio && isFromMinio(reply)) {
+                    isMinio = true;
+                }
                 return true;
             } catch (S3Exception e) {
                 if (S3Errors.hasCode(e, "PreconditionFailed")) {
@@ -113,6 +123,13 @@ public final class S3Store implements ObjectStore {
                 throw e;
             }
         });
+    }
+
+    private static boolean isFromMinio(SdkHttpResponse reply) {
+        return reply.firstMatchingHeader("Server").orElse("").startsWith("MinIO")
+                || MINIOS_HOST_ID
+                        .matcher(reply.firstMatchingHeader("x-amz-id-2").orElse(""))
+                        .matches();
     }
 
     @Override
@@ -259,6 +276,12 @@ public final class S3Store implements ObjectStore {
         List<Unfinished> left = new ArrayList<>(new S3Multiparts(client, root).discard(folders, doomed));
         folders.forEach(folder -> left.addAll(new S3HiddenObjects(client, root).discard(folder, doomed)));
         return left;
+    }
+
+    /** Known once a server has probed the store. */
+    @Override
+    public boolean locksNames(String location) {
+        return isMinio;
     }
 
     @Override

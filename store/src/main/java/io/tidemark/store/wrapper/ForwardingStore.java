@@ -182,6 +182,11 @@ public abstract class ForwardingStore implements ObjectStore {
     }
 
     @Override
+    public boolean locksNames(String location) {
+        return inner.locksNames(location);
+    }
+
+    @Override
     public String uriOf(String location) {
         return inner.uriOf(location);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.store.wrapper;
 
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectEnd;
@@ -47,10 +48,27 @@ public final class HedgedStore extends RepeatingStore {
     private final HedgeDelay forListings = new HedgeDelay(SEEMS_LOST, 2);
     private final HedgeDelay forPuts = new HedgeDelay(SEEMS_LOST, 2);
     private final Patience patience;
+    private final LockedNames locked;
 
     public HedgedStore(ObjectStore inner, Scheduler scheduler) {
         super(inner, scheduler);
         this.patience = new Patience(inner, scheduler);
+        this.locked = new LockedNames(inner);
+    }
+
+    @Override
+    public byte[] get(String location) {
+        return repeated(location, () -> {
+            if (locked.isSeenAbsent(location)) {
+                throw new MissingObjectException(location);
+            }
+            return inner.get(location);
+        });
+    }
+
+    @Override
+    public Optional<ObjectInfo> stat(String location) {
+        return repeated(location, () -> locked.isSeenAbsent(location) ? Optional.empty() : inner.stat(location));
     }
 
     @Override
@@ -187,6 +205,10 @@ public final class HedgedStore extends RepeatingStore {
             copies.add(send(request));
             earliest = earliest.applyToEither(copies.get(copies.size() - 1), answer -> answer);
             scheduler.awaitDone(earliest, delay.get());
+        }
+        if (!earliest.isDone() && locked.mayInclude(location) && !scheduler.awaitDone(earliest, LockedNames.OVERDUE)) {
+            locked.suspect(location, earliest);
+            copies.add(send(request));
         }
         return firstOf(copies, copy -> patience.awaitDone(location, copy, () -> health().failIfAway(location)));
     }

@@ -9,8 +9,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * store to pause. That only affects speed: the fence still decides.
  */
 public final class RightOfWay {
-    /** Enough for a fence on a slow store. A successor that has died costs no more. */
-    static final Duration PAUSE = Duration.ofSeconds(2);
+    /** Enough for a fence. A successor that has died costs no more, unless the store is slow. */
+    private static final Duration PAUSE = Duration.ofSeconds(2);
+
+    /** More than a successor makes in turn before its fence, so the pause grows with a slow store's delay. */
+    private static final int ROUND_TRIPS_IN_A_PAUSE = 20;
 
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
 
@@ -30,6 +33,10 @@ public final class RightOfWay {
     public static void ask(TableLog log, Scheduler scheduler, long epoch) {
         scheduler.start(() -> log.copies().addRequestToPause(epoch));
         scheduler.sleep(BETWEEN_LOOKS.plusMillis(100));
+    }
+
+    static boolean hasPausedEnough(Duration time, int roundTrips) {
+        return time.compareTo(PAUSE) >= 0 && roundTrips >= ROUND_TRIPS_IN_A_PAUSE;
     }
 
     /** For the sequencer, before a slot. True once for each request. Never waits. */

@@ -96,6 +96,10 @@ public final class Sequencer implements AutoCloseable {
     public static Sequencer takeOver(Timeline timeline, Scheduler scheduler, Head end, String url, long firstInstant) {
         Sequencer sequencer = new Sequencer(timeline, scheduler, end);
         boolean skips = end.state().instant() < firstInstant;
+        // After a restore, the instants of a draft may have gone to another batch.
+        if (!skips && sequencer.slots.finishesStalledPutAfter(end)) {
+            throw deposed();
+        }
         if (skips) {
             // A table that has rested since an upgrade is still at its old level.
             sequencer.submit(new LevelRaised(Fenced.SKIP_LEVEL), Duration.ZERO);

@@ -5,6 +5,7 @@ import io.tidemark.core.Scheduler;
 import io.tidemark.core.TidemarkException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -32,9 +33,12 @@ final class SlotWriter {
     private final CompletableFuture<?> ended;
     private final List<WitnessWriter> witnesses;
     private final RightOfWay rightOfWay;
+    private final StalledSlots stalled;
     private volatile OptionalLong lastPutNanos = OptionalLong.empty();
     private volatile @Nullable Look look;
+    private OptionalLong lastEndNanos = OptionalLong.empty();
     private boolean witnessed;
+    private CompletableFuture<?> lastDraft = CompletableFuture.completedFuture(true);
     private CompletableFuture<Boolean> lastCopy = CompletableFuture.completedFuture(true);
 
     SlotWriter(Timeline timeline, Scheduler scheduler, CompletableFuture<?> ended) {
@@ -43,6 +47,7 @@ final class SlotWriter {
         this.ended = ended;
         this.log = timeline.log();
         this.rightOfWay = new RightOfWay(log, scheduler);
+        this.stalled = log.stalledSlots();
         this.witnesses = log.witnesses().stream()
                 .map(witness -> new WitnessWriter(witness, witness.equals(log.nearWitness()), scheduler, ended))
                 .toList();
@@ -69,7 +74,7 @@ final class SlotWriter {
     /** Returns false if another server has written to the log, or may have. */
     boolean write(Head before, Head next, byte[] bytes) {
         long slot = next.slot();
-        if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastPutNanos)) && losesInAPause(slot)) {
+        if (rightOfWay.isAsked(before.state().leader().epoch(), !isGapSince(lastEndNanos)) && losesInAPause(slot)) {
             return false;
         }
         OptionalLong sureNanos = isGapSince(lastPutNanos) ? lookedAhead(slot) : lastPutNanos;
@@ -83,29 +88,44 @@ final class SlotWriter {
             return false;
         }
         boolean copies = !looks && copiesAfter(before) && copiesAfter(next) && lastCopy.isDone();
-        if (copies) {
-            lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
+        // There the slot and its copy go in turn, so that a lost sequencer leaves at most one of them locked.
+        boolean mayStall = lastPutNanos.isPresent() && stalled.mayFollow(before.state()) && copiesAfter(next);
+        long draftNanos = scheduler.nanoTime();
+        if (mayStall) {
+            putDraft(before, bytes);
+        } else if (copies) {
+            beginCopy(slot, bytes);
         }
+        long sentNanos = scheduler.nanoTime();
+        // A store that is slow for all requests would only get more of them.
+        Duration stall = Collections.max(
+                List.of(overdueFor(bytes), scheduler.since(draftNanos).multipliedBy(3)));
+        BooleanSupplier seemsLocked =
+                () -> mayStall && scheduler.since(sentNanos).compareTo(stall) >= 0;
         CompletableFuture<Boolean> claimed = log.stores().logsMayBeBlank()
                 ? scheduler.fork(this::isStoreClaimed)
                 : CompletableFuture.completedFuture(true);
-        if (!put(slot, bytes)) {
+        if (!put(slot, bytes, seemsLocked)) {
             return false;
+        }
+        boolean mayBeAHole = seemsLocked.getAsBoolean();
+        if (mayStall && copies) {
+            beginCopy(slot, bytes);
         }
         // A slow put may have been sent again, to a store that came back blank.
-        if (!scheduler.await(claimed) || (scheduler.since(putNanos).compareTo(OVERDUE) >= 0 && !isStoreClaimed())) {
+        if (!scheduler.await(claimed) || (scheduler.since(sentNanos).compareTo(OVERDUE) >= 0 && !isStoreClaimed())) {
             return false;
         }
-        boolean copied = copies && yieldsTrue(lastCopy, WitnessWriter.LONGEST_WAIT);
         // A pause may also fall between that look and the put.
         boolean paused = isGapSince(looks ? OptionalLong.of(putNanos) : sureNanos) && isGapSince(lookedAhead(slot));
+        boolean copied = copies && !paused && !mayBeAHole && yieldsTrue(lastCopy, WitnessWriter.LONGEST_WAIT);
         if (paused && !isFirstAt(slot)) {
             return false;
         }
         log.note(next);
         List<Runnable> awaitWitnesses =
                 witnesses.stream().map(witness -> witness.begin(slot)).toList();
-        if (paused || !copied) {
+        if (!copied) {
             // In a gap another server may have trimmed the log, and the boundary that says so may be lost.
             boolean gap = isGapSince(lastPutNanos);
             if (!isAboveBoundary(slot) || (gap && !isPastCheckpoints(slot))) {
@@ -114,12 +134,39 @@ final class SlotWriter {
             awaitWitnesses.forEach(Runnable::run);
         }
         lastPutNanos = OptionalLong.of(putNanos);
+        lastEndNanos = OptionalLong.of(scheduler.nanoTime());
         return true;
+    }
+
+    /** For a successor. If the last sequencer was lost in the middle of the next slot's put, decides that slot for its batch. */
+    boolean finishesStalledPutAfter(Head end) {
+        long slot = end.slot() + 1;
+        return stalled.mayFollow(end.state())
+                && stalled.draftAfter(end)
+                        .filter(_ -> !scheduler.awaitDone(scheduler.start(() -> stalled.awaitUnlocked(slot)), OVERDUE))
+                        .filter(batch -> stalled.decideByCopy(slot, batch))
+                        .isPresent();
+    }
+
+    /** No commit fails for it, since it only saves a successor time. */
+    private void putDraft(Head before, byte[] bytes) {
+        if (lastDraft.isDone()) {
+            lastDraft = scheduler.start(() -> stalled.putDraft(before, bytes));
+            scheduler.awaitDone(lastDraft, overdueFor(bytes));
+        }
+    }
+
+    private void beginCopy(long slot, byte[] bytes) {
+        lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
+    }
+
+    private static Duration overdueFor(byte[] bytes) {
+        return OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI);
     }
 
     private boolean losesInAPause(long slot) {
         long startNanos = scheduler.nanoTime();
-        while (scheduler.since(startNanos).compareTo(RightOfWay.PAUSE) < 0) {
+        for (int looks = 0; !RightOfWay.hasPausedEnough(scheduler.since(startNanos), looks); looks++) {
             if (!isFirstAt(slot)) {
                 return true;
             }
@@ -163,7 +210,9 @@ final class SlotWriter {
                 () -> isFirstAt(slot),
                 () -> promptly(() -> Optional.of(log.copies().claim(slot))),
                 () -> promptly(() -> {
-                    log.storeFromItsCopy(before.slot());
+                    if (!log.exists(before.slot()) && !stalled.holes().contains(before.slot())) {
+                        log.storeFromItsCopy(before.slot());
+                    }
                     return Optional.of(true);
                 }));
         return allHold(steps);
@@ -176,12 +225,17 @@ final class SlotWriter {
     }
 
     /** An earlier try that timed out may have landed, so a taken slot is read to see whose it is. */
-    private boolean put(long slot, byte[] bytes) {
+    private boolean put(long slot, byte[] bytes, BooleanSupplier seemsLocked) {
         return persistently(() -> firstAnswer(
-                OVERDUE.plusMillis(bytes.length / PUT_BYTES_PER_MILLI),
-                () -> log.tryWrite(slot, bytes)
+                overdueFor(bytes),
+                () -> (seemsLocked.getAsBoolean() && isDecidedByCopy(slot, bytes)) || log.tryWrite(slot, bytes)
                         ? Optional.of(true)
                         : log.stored(slot).map(stored -> Arrays.equals(stored, bytes))));
+    }
+
+    private boolean isDecidedByCopy(long slot, byte[] bytes) {
+        return yieldsTrue(
+                scheduler.fork(() -> stalled.decideByCopy(slot, bytes)), LossCheck.GAP.plus(overdueFor(bytes)));
     }
 
     private boolean isStoreClaimed() {

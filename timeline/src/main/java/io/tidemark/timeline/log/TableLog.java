@@ -217,6 +217,8 @@ public final class TableLog {
     }
 
     private void trim(long afterSlot, long checkpointSlot, boolean thorough) {
+        // A stalled put that landed after the trim would bring erased values back.
+        stalledSlots().fillHolesThrough(checkpointSlot);
         mendLastBoundary(checkpointSlot);
         raiseBoundaryAbove(checkpointSlot);
         store.delete(slotsAfter(afterSlot, Integer.MAX_VALUE)
@@ -282,7 +284,10 @@ public final class TableLog {
      * any state that the log holds. False too if there are more slots than the caller would read.
      */
     public boolean holdsOnly(Predicate<Change> test, int mostSlots) {
-        List<Long> kept = listed(slots).map(TableLog::number).toList();
+        List<Long> kept = Stream.concat(listed(slots).map(TableLog::number), stalledSlots().holes().stream())
+                .distinct()
+                .sorted()
+                .toList();
         LongSummaryStatistics checkpointed =
                 listed(checkpoints).mapToLong(TableLog::slotOf).summaryStatistics();
         long firstSlot = kept.isEmpty() ? checkpointed.getMax() + 1 : kept.getFirst();
@@ -310,6 +315,10 @@ public final class TableLog {
 
     SlotCopies copies() {
         return nearWitness.copies();
+    }
+
+    StalledSlots stalledSlots() {
+        return new StalledSlots(store, this);
     }
 
     /** The highest slot that is known to have been decided. */
@@ -473,7 +482,11 @@ public final class TableLog {
 
     /** Asks the store whether what was read from, or written to, this slot and later ones before now can be believed. */
     boolean trusts(long slot) {
-        return distrustedThrough.get() < slot && boundary().firstSlot() <= slot;
+        return distrustedThrough.get() < slot && !isBelowBoundary(slot);
+    }
+
+    boolean isBelowBoundary(long slot) {
+        return slot < boundary().firstSlot();
     }
 
     boolean hasNoBoundary() {

@@ -65,6 +65,13 @@ public final class PanelService implements AutoCloseable {
         }
     }
 
+    /** For a server that is to depose a sequencer which it cannot reach, and whose panels it would have to outlast. Never waits. */
+    public void callTruce() {
+        if (!storeIsNear) {
+            scheduler.start(() -> lifetime.attempt("Dissolving the panel", seating::callTruce));
+        }
+    }
+
     private void review() {
         meet(neighbours.servers().get().stream());
         if (!storeIsNear) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the panel to nodes that answer. A server takes a free seat itself, and one that is alone adds a worker. */
 final class Seating {
@@ -21,6 +22,9 @@ final class Seating {
 
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
+    /** Long enough for a server that is cut off to take a table over. Each new panel would cost it another lease. */
+    private static final Duration TRUCE = Duration.ofSeconds(8);
+
     private final PanelRecords records;
     private final PanelCalls calls;
     private final Announcer announcer;
@@ -28,6 +32,8 @@ final class Seating {
     private final Neighbours neighbours;
 
     private volatile boolean left;
+    private volatile @Nullable Long truceNanos;
+    private long judgedGeneration;
     private boolean missedOne;
     private Duration pause = Duration.ZERO;
     private long changedNanos;
@@ -48,6 +54,9 @@ final class Seating {
         }
         Panel panel = records.known();
         calls.forgetBefore(panel.generation());
+        if (isInTruce(panel)) {
+            return;
+        }
         Map<Panel.Seat, Message.Roll> present = callRoll(panel, panel.seats());
         present.keySet().retainAll(panel.seats());
         boolean sealed = present.values().stream().anyMatch(Message.Roll::sealed);
@@ -62,6 +71,26 @@ final class Seating {
                 && takeTurn()) {
             replace(panel, wanted);
         }
+    }
+
+    /** Does without a panel for a while, and has the other servers do so too. */
+    void callTruce() {
+        truceNanos = scheduler.nanoTime();
+        Panel panel = records.latest();
+        announcer.awaitForerunner(panel.seats().isEmpty() ? panel : announcer.dissolve(panel));
+    }
+
+    /** A panel that was dissolved though one of its nodes answers shows that some server is cut off. */
+    private boolean isInTruce(Panel panel) {
+        if (panel.unsealed() instanceof List<Panel.Seat> seats
+                && judgedGeneration != panel.generation()
+                && !Collections.disjoint(callRoll(panel, seats).keySet(), seats)) {
+            truceNanos = scheduler.nanoTime();
+        }
+        judgedGeneration = panel.generation();
+        return panel.seats().isEmpty()
+                && truceNanos instanceof Long since
+                && scheduler.since(since).compareTo(TRUCE) < 0;
     }
 
     /** So that the others need not find this server silent, nor a later start wait for its lease. */

@@ -42,7 +42,7 @@ final class TakeoverPolicy {
      * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
      * silence is borne for longer, which leaves time to ask it to pause and for the fence within the promised 8 s.
      */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(6100);
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(4300);
 
     /** A log that has not grown for this long has stopped. */
     private static final Duration STILL_LOG = Duration.ofMillis(800);
@@ -243,14 +243,15 @@ final class TakeoverPolicy {
             return false;
         }
         Scheduler scheduler = host.node().scheduler();
-        boolean asked = !vacant && isOutOfPatience(Duration.ZERO) && letTheLogStop(leader);
+        boolean overdue = !vacant && isOutOfPatience(Duration.ZERO);
+        boolean givesWay = overdue && (isOffered() || letTheLogStop(leader));
         Head end = timeline.freshAndWhole();
         boolean busy = end.slot() > slotLastSeen;
         if (busy) {
             grewNanos = scheduler.nanoTime();
         }
         slotLastSeen = end.slot();
-        boolean silent = asked || (isOutOfPatience(Duration.ZERO) && !busy);
+        boolean silent = givesWay || (isOutOfPatience(Duration.ZERO) && !busy);
         boolean handedOver =
                 end.state().leader().url().isEmpty() && !end.state().leader().resting();
         boolean due = handedOver || ((vacant || silent) && end.state().leader().equals(leader));
@@ -260,6 +261,12 @@ final class TakeoverPolicy {
                 unansweredTakeovers += vacant || handedOver ? 0 : 1;
             }
             return false;
+        }
+        if (overdue
+                && busy
+                && end.state().leader().equals(leader)
+                && host.candidacy().stands()) {
+            host.panel().callTruce();
         }
         return busy
                 && !vacant
@@ -314,10 +321,13 @@ final class TakeoverPolicy {
         return watches(leader) && misses > 0;
     }
 
-    private synchronized boolean isOutOfPatience(Duration delay) {
-        boolean offered = offeredNanos instanceof Long nanos
+    private synchronized boolean isOffered() {
+        return offeredNanos instanceof Long nanos
                 && host.node().scheduler().since(nanos).compareTo(SILENCE_WHILE_WRITING) < 0;
-        Duration patience = offered
+    }
+
+    private synchronized boolean isOutOfPatience(Duration delay) {
+        Duration patience = isOffered()
                 ? Duration.ZERO
                 : Collections.min(List.of(
                         SILENCE.multipliedBy(1L << Math.min(unansweredTakeovers, MOST_DOUBLINGS)),

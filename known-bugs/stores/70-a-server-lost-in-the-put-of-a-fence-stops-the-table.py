@@ -1,4 +1,4 @@
-"""On MinIO, the sequencer is lost (frozen and cut off) when only the first Ethernet segment of a log put has reached the store.
+"""On MinIO, a stopping sequencer is lost (frozen and cut off) when only a part of the fence that hands over has reached the store.
 Two servers. --control: it is lost one segment earlier. The other server's link to the store is never touched."""
 
 import re
@@ -38,12 +38,13 @@ def case(site):
         other.write("t", {"id": [number]})
         other.lookup("t", "id", equals=0)
     assert other.call("GET", "/v1/tables/t")["sequencer"] == first.url
-    commits = [{"request_id": str(number), "parts": [other.part("t", {"id": [number]})]} for number in (20, 21)]
+    commit = {"request_id": "20", "parts": [other.part("t", {"id": [20]})]}
+    time.sleep(3)
     armed.append(True)
-    threading.Thread(target=first.status, args=("POST", "/v1/tables/t/commits", commits[0]), daemon=True).start()
+    first.process.terminate()
     assert lost.wait(10)
     with ThreadPoolExecutor(2) as threads:
-        took = list(threads.map(seconds_until, ["commits", "indexes/id/lookup"], [commits[1], {"equals": 0}]))
+        took = list(threads.map(seconds_until, ["commits", "indexes/id/lookup"], [commit, {"equals": 0}]))
     return max(took) <= 8, f"expected the other server to commit and look up within 8 s, got {took}"
 
 
