@@ -70,6 +70,33 @@ class ImportedValuesTest {
     }
 
     @Test
+    void aWriteIsHeldToTheLevelsOfFoldersThatTheTableKnows() throws IOException {
+        save("env=prod/sales/store=7/a", "id:long", "{\"id\":1}");
+        shell.ok("import sales lake/env=prod/sales --key store,id");
+        Path regional = save("next/region=uk/store=8/a", "id:long", "{\"id\":1}");
+        shell.fails(ExitCode.INVALID, "write sales " + regional, "unknown column 'region'");
+
+        shell.ok("write sales " + save("env=prod/sales/store=9/a", "id:long", "{\"id\":1}"));
+        assertThat(shell.rows("scan sales")).containsExactlyInAnyOrder("1,7", "1,9");
+    }
+
+    @Test
+    void aWriteThroughALinkTakesTheValuesOfBothPaths() throws IOException {
+        Path file = save("behind/day=5/a", "id:long", "{\"id\":1}");
+        shell.ok("table create behind id:long day:long site:long");
+        Path links = folder.resolve("links");
+        for (String level : List.of("latest", "site=3", "day=6")) {
+            Files.createSymbolicLink(
+                    Files.createDirectories(links.resolve(level)).resolve("a.parquet"), file);
+        }
+
+        shell.ok("write behind links/latest/a.parquet links/site=3/a.parquet");
+        shell.fails(ExitCode.INVALID, "write behind links/day=6/a.parquet", "link", "'day'");
+
+        assertThat(shell.rows("scan behind")).containsExactlyInAnyOrder("1,5,", "1,5,3");
+    }
+
+    @Test
     void aNewLevelOfFoldersIsNotPassedOverWhenItsFilesAreNamed() throws IOException {
         save("run=7/levels/day=1/a", "id:long", "{\"id\":1}");
         shell.ok("import levels lake/run=7/levels");

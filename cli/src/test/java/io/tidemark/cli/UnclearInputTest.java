@@ -343,6 +343,22 @@ class UnclearInputTest {
     }
 
     @Test
+    void aDeletionTakesFromJsonOnlyWhatIsSurelyAValue() throws IOException {
+        shell.ok("table create areas zip:string n:long");
+        shell.ok("write areas - --format csv", "zip,n\n00501,2\n10001,9007199254740993\nx,9007199254740992\n");
+        for (String rows : List.of("[[1001, 2], [1002, 3]]", "[[1001, 2]]", "[1001, 2]\n[1002, 3]")) {
+            shell.save("values.json", rows);
+            shell.fails(ExitCode.INVALID, "delete areas --column n --values-from values.json", "2 values");
+        }
+        shell.save("values.json", "{\"zip\": 501}");
+        shell.fails(ExitCode.INVALID, "delete areas --column zip --values-from values.json", "501");
+
+        shell.save("values.json", "[[9007199254740993], [7]]");
+        shell.ok("delete areas --column n --values-from values.json");
+        assertThat(shell.rows("scan areas")).containsExactlyInAnyOrder("00501,2", "x,9007199254740992");
+    }
+
+    @Test
     void valuesToLookUpAreReadFromCsvAsPeopleSaveIt() throws IOException {
         shell.ok("table create stops town:string seq:long");
         shell.ok("write stops - --format csv", "town,seq\nLeeds,1\nLeeds,2\n+44,1\n");

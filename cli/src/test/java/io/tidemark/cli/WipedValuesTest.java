@@ -271,6 +271,32 @@ class WipedValuesTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STRUCT", "LIST", "MAP"})
+    void aProgramsMapWipesOnlyTheFieldsThatItNames(Depth depth) throws IOException {
+        String table = create("id:long to:" + depth.type);
+        ObjectMapper json = new ObjectMapper();
+        List<Object[]> sparse = List.<Object[]>of(new Object[] {1L, json.readValue(depth.narrow, Object.class)});
+        Object meant = json.readValue(depth.whole.replace("\"SW1\"", "null"), Object.class);
+        try (ObjectStore store = Stores.open(site.client.storeConfig())) {
+            for (TableWriter writer : List.of(
+                    site.client.table(table).writer(), site.client.table(table).writer(store))) {
+                shell.ok("write " + table + " - --format jsonl", "{\"id\": 1, \"to\": " + depth.whole + "}");
+                assertThatThrownBy(() -> writer.write("r" + names++, sparse))
+                        .hasMessageContaining("lacks the columns [to");
+                assertThatThrownBy(() -> commit(table, writer.prepare(sparse)))
+                        .hasMessageContaining("lacks the columns [to");
+
+                commit(table, writer.prepare(List.<Object[]>of(new Object[] {1L, meant})));
+                writer.write("r" + names++, sparse).instantOrThrow();
+                assertThat(shell.rows("scan " + table))
+                        .singleElement()
+                        .asString()
+                        .contains("Leeds");
+            }
+        }
+    }
+
     private static String create(String columns) {
         String table = "t" + names++;
         shell.ok("table create " + table + " " + columns + " --key id");

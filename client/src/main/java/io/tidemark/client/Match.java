@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidemark.client.http.Json;
 import io.tidemark.format.schema.Type;
 import io.tidemark.format.schema.Values;
@@ -58,6 +59,9 @@ public final class Match {
         // As plain text, their Base64 would be taken for the value of any column but a binary one.
         if (value instanceof byte[] bytes) {
             return Json.object().put("base64", Values.text(Type.Primitive.BINARY, bytes));
+        }
+        if (value instanceof RawValue json) {
+            return Json.object().rawValueNode(json);
         }
         // The server reads text as a value of the column's type.
         return value == null

@@ -47,7 +47,8 @@ public final class TableWriter {
 
     /** Uploads one part of rows to append or, on a keyed table, to upsert. */
     public String prepare(Iterable<Object[]> rows) {
-        return uploader.upload(PartKind.ROWS, rows.iterator(), new Omissions());
+        Omissions omissions = new Omissions();
+        return uploader.upload(PartKind.ROWS, noting(omissions, PartKind.ROWS, rows.iterator()), omissions);
     }
 
     /** Uploads one part of record keys to delete. */
@@ -57,7 +58,8 @@ public final class TableWriter {
 
     /** Uploads any number of rows as several parts at a time, in bounded memory. The parts are in row order. */
     public List<String> prepareAll(PartKind kind, Iterator<Object[]> rows) {
-        return prepareAll(kind, rows, new Omissions());
+        Omissions omissions = new Omissions();
+        return prepareAll(kind, noting(omissions, kind, rows), omissions);
     }
 
     /** The same for rows whose reader notes the fields that they leave out. */
@@ -83,6 +85,12 @@ public final class TableWriter {
     /** Prepares and commits deletes. */
     public CommitOutcome delete(String requestId, Iterable<Object[]> keys) {
         return table.commit(requestId, prepareAll(PartKind.DELETES, keys.iterator()));
+    }
+
+    private Iterator<Object[]> noting(Omissions omissions, PartKind kind, Iterator<Object[]> rows) {
+        boolean mayWipe = schema.keyed()
+                && columns(kind).stream().anyMatch(column -> column.type().nested());
+        return mayWipe ? new SparseRows(rows, columns(kind), omissions) : rows;
     }
 
     /** A large part cannot leave a store that fails under it, but a second try passes that store over. */

@@ -27,8 +27,10 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +42,17 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
     public Stream<Object[]> rows(
             List<Column> columns, Scheduler scheduler, InputRules rules, Consumer<Map<String, String>> onDurations) {
         Schema schema = new Schema(columns, List.of());
-        PathValues inPath = PathValues.of(isRegularFile() ? path().toUri().toString() : "");
-        RowInput reader = new RowInput(scheduler, rules.withPathColumns(inPath.columnsIn(schema)), onDurations);
+        List<PathValues> paths = locations().stream().map(PathValues::of).toList();
+        Set<Integer> inPaths =
+                paths.stream().flatMap(path -> path.columnsIn(schema).stream()).collect(Collectors.toSet());
+        RowInput reader = new RowInput(scheduler, rules.withPathColumns(inPaths), onDurations);
         InputStream input = open();
-        Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && isRegularFile()
+        Iterator<Object[]> rows = liveNames(() -> type == MediaType.PARQUET && !paths.isEmpty()
                 ? reader.readParquet(
-                        localFiles(), inPath.location(), columns, (FileOutline file) -> inPath.bind(schema, file))
+                        localFiles(),
+                        paths.getFirst().location(),
+                        columns,
+                        (FileOutline file) -> paths.getFirst().bindThroughLink(paths.getLast(), schema, file))
                 : reader.read(type, input, columns, csv));
         Iterable<Object[]> named = () -> new Lookahead<>() {
             @Override
@@ -69,6 +76,20 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
             });
         } finally {
             close(input);
+        }
+    }
+
+    /** The URI by which it was named, and then its own if a link leads there. A pipe has none. */
+    public List<String> locations() {
+        try {
+            return isRegularFile()
+                    ? Stream.of(path(), path().toRealPath())
+                            .map(path -> path.toUri().toString())
+                            .distinct()
+                            .toList()
+                    : List.of();
+        } catch (IOException e) {
+            throw ErrorCode.INVALID.error("Cannot open " + e.getMessage(), e);
         }
     }
 

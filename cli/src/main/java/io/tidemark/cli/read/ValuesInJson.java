@@ -2,6 +2,7 @@ package io.tidemark.cli.read;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidemark.client.http.Json;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
@@ -16,14 +17,16 @@ import org.jspecify.annotations.Nullable;
 record ValuesInJson(List<String> columns) {
 
     List<Object> read(String text) {
-        List<Object> values = new ArrayList<>();
+        List<@Nullable Object> documents = new ArrayList<>();
         try (JsonParser json = Json.MAPPER.createParser(text)) {
             while (json.nextToken() != null) {
-                collect(verbatim(json), values);
+                documents.add(verbatim(json));
             }
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Invalid JSON: " + e.getMessage(), e);
         }
+        List<Object> values = new ArrayList<>();
+        collect(documents.size() == 1 ? documents.getFirst() : documents, values);
         return values;
     }
 
@@ -35,7 +38,7 @@ record ValuesInJson(List<String> columns) {
         }
     }
 
-    /** A tree of Jackson's would round a number, or drop the sign of a zero. */
+    /** A tree of Jackson's would round a number. It must stay one, so that the server does not take it for text. */
     private static @Nullable Object verbatim(JsonParser json) throws IOException {
         if (json.isExpectedStartArrayToken()) {
             List<@Nullable Object> elements = new ArrayList<>();
@@ -51,6 +54,9 @@ record ValuesInJson(List<String> columns) {
             }
             return fields;
         }
+        if (json.currentToken().isNumeric()) {
+            return new RawValue(json.getText());
+        }
         return json.hasToken(JsonToken.VALUE_NULL) ? null : json.getText();
     }
 
@@ -64,9 +70,20 @@ record ValuesInJson(List<String> columns) {
             case List<?> tuple
             when columns.size() > 1 && !tuple.isEmpty() && tuple.stream().allMatch(ValuesInJson::isSingle) ->
                 values.add(tuple);
-            case List<?> several -> several.forEach(each -> collect(each, values));
+            case List<?> several -> several.forEach(each -> collect(requireNoWiderRow(each), values));
             default -> values.add(json);
         }
+    }
+
+    private @Nullable Object requireNoWiderRow(@Nullable Object json) {
+        if (json instanceof List<?> row
+                && row.size() > columns.size()
+                && row.stream().anyMatch(ValuesInJson::isSingle)) {
+            throw ErrorCode.INVALID.error(
+                    "A row has " + row.size() + " values and no names, so which of them belong to " + columns
+                            + " is unclear. Give the rows as objects.");
+        }
+        return json;
     }
 
     private static @Nullable Object valueOf(String column, Map<?, ?> row) {
@@ -87,6 +104,6 @@ record ValuesInJson(List<String> columns) {
     }
 
     private static boolean isSingle(@Nullable Object json) {
-        return json == null || json instanceof String;
+        return json == null || json instanceof String || json instanceof RawValue;
     }
 }

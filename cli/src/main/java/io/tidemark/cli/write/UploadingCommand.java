@@ -14,9 +14,11 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.columns.DurationUnits;
 import io.tidemark.engine.commit.ReplacedValues;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.format.text.InputRules;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
@@ -49,6 +51,7 @@ abstract class UploadingCommand extends CommittingCommand {
 
     private long rows;
     private Consumer<Map<String, String>> onDurations = _ -> {};
+    private Consumer<List<String>> onUnknownLevels = _ -> {};
     private boolean keyed;
     private BiConsumer<List<String>, List<String>> onLeftOut = (_, _) -> {};
 
@@ -60,7 +63,7 @@ abstract class UploadingCommand extends CommittingCommand {
     @Override
     protected void run(TidemarkClient client, Table table) throws IOException {
         onDurations = units -> holdToUnits(client, table, units);
-
+        onUnknownLevels = paths -> checkLevels(client, table, paths);
         onLeftOut = (written, columns) -> checkBesideOlderServers(client, table, written, columns);
         List<String> parts;
         try (ObjectStore store = directStore(client)) {
@@ -104,6 +107,10 @@ abstract class UploadingCommand extends CommittingCommand {
         }
     }
 
+    private static void checkLevels(TidemarkClient client, Table table, List<String> paths) {
+        client.post("/v1/tables/" + table.name() + "/input/check", Map.of("paths", paths));
+    }
+
     private long instantOfFirstRun(Table table, TidemarkException unusable) {
         try {
             if (unusable.code() == ErrorCode.INVALID) {
@@ -120,6 +127,14 @@ abstract class UploadingCommand extends CommittingCommand {
             TableWriter writer, PartKind kind, InputRules rules, Omissions.Said said, List<String> names) {
         List<InputFile> files =
                 names.stream().map(name -> input.file(terminal(), name)).toList();
+        Schema schema = new Schema(writer.columns(), List.of());
+        List<String> unclear = files.stream()
+                .flatMap(file -> file.locations().stream())
+                .filter(path -> !PathLevels.unknownLevels(schema, path).isEmpty())
+                .toList();
+        if (kind == PartKind.ROWS && !unclear.isEmpty()) {
+            onUnknownLevels.accept(unclear);
+        }
         List<String> parts = new ArrayList<>();
         try (SystemScheduler scheduler = new SystemScheduler()) {
             for (InputFile file : files) {

@@ -3,6 +3,7 @@ package io.tidemark.cli.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.tidemark.cli.common.FileFormat;
 import io.tidemark.format.text.CsvOptions;
 import java.io.IOException;
@@ -31,14 +32,14 @@ class ValuesFileTest {
             })
     void jsonGivesItsValuesAsTheyWereWritten(String json) throws IOException {
         for (String name : List.of("ids.json", "ids.JSONL", "ids.ndjson")) {
-            assertThat(read(name, json, "id")).containsExactly("a", "1.50");
+            assertThat(read(name, json, "id")).containsExactly("a", new RawValue("1.50"));
         }
     }
 
     @Test
     void jsonGivesSeveralColumnsAndFieldsOfStructs() throws IOException {
         for (String json : List.of("{'n': 1, 'to': {'town': 'York'}}", "['York', 1]", "[['York', 1]]")) {
-            assertThat(read("ids.json", json, "to.town", "n")).containsExactly(List.of("York", "1"));
+            assertThat(read("ids.json", json, "to.town", "n")).containsExactly(List.of("York", new RawValue("1")));
         }
     }
 

@@ -13,6 +13,7 @@ import io.tidemark.store.Locations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -63,6 +64,21 @@ public record PathValues(String location, List<PartitionFolder> partitions) {
                         .ifPresent(text -> constants.put(column.id(), text));
             }
         }
+        return new Binding(false, constants);
+    }
+
+    /** For rows that are copied from behind a link. Either path may give a value, and where both do they must agree. */
+    public Binding bindThroughLink(PathValues real, Schema schema, FileOutline file) {
+        Map<Integer, String> meant = bind(schema, file).constants();
+        Map<Integer, String> constants = new TreeMap<>(real.bind(schema, file).constants());
+        for (Column column : schema.columns()) {
+            if (names(column)
+                    && real.names(column)
+                    && !Objects.equals(meant.get(column.id()), constants.get(column.id()))) {
+                throw refuse("it leads through a link to a file whose own path gives another '" + column.name() + "'");
+            }
+        }
+        constants.putAll(meant);
         return new Binding(false, constants);
     }
 

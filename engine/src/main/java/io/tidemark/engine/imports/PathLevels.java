@@ -75,6 +75,16 @@ public final class PathLevels {
         return grown ? HeaderNote.PASSED_LEVELS.of(String.join("/", passed)) : Map.of();
     }
 
+    /** The same for files whose rows a writer copies. The table keeps no note of them. */
+    public static void checkCopied(TableState table, List<String> files) {
+        checkNew(
+                table,
+                files.stream()
+                        .filter(file -> !unknownLevels(table.schema(), file).isEmpty())
+                        .toList(),
+                true);
+    }
+
     /** Returns whether any was new, and refuses a second value of one level. */
     private static boolean addValues(Schema schema, List<String> files, Set<String> passed) {
         boolean grown = false;
@@ -132,7 +142,8 @@ public final class PathLevels {
                 + Long.toHexString(KeyHash.of(level.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static List<String> unknownLevels(Schema schema, String file) {
+    /** Those beside levels that are columns. */
+    public static List<String> unknownLevels(Schema schema, String file) {
         return PathValues.of(file).namesAny(schema)
                 ? levelsWithNoColumn(schema, file).stream()
                         .map(PartitionFolder::column)

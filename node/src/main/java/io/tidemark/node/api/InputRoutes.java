@@ -5,6 +5,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.command.AlterTable;
 import io.tidemark.engine.commit.ReplacedValues;
+import io.tidemark.engine.imports.PathLevels;
 import io.tidemark.format.schema.Column;
 import io.tidemark.node.access.Access;
 import io.tidemark.node.http.Exchange;
@@ -30,10 +31,11 @@ record InputRoutes(Server server) {
                         .needing(Access.WRITE));
     }
 
-    /** For a writer that makes its parts itself, from input that lacks columns. */
+    /** For a writer that makes its parts itself, from input that lacks columns or lies in unknown levels of folders. */
     private Object check(Exchange exchange) {
-        Fields request = exchange.fields("parts", "missing");
+        Fields request = exchange.fields("parts", "missing", "paths");
         TableState table = Target.of(server, exchange).table();
+        request.optionalTexts("paths").ifPresent(paths -> PathLevels.checkCopied(table, paths));
         new ReplacedValues(table, server.reader(table))
                 .requireNoneLostByParts(
                         request.optionalTexts("parts").orElse(List.of()),

@@ -1,0 +1,10 @@
+# A write dropped a new level of folders
+
+**Found by** an outside test of the command. A table was imported from `store=N/`, and its producer then put `region=…/` above that. `import` refused the new files, but `write` took them, and one region's row replaced the other's.
+
+**Cause.** Only the server knows which levels a table has passed over, and `write` sent it rows and no paths.
+
+**Fix.** If a path has a level with no column beside one that is a column, `write` has the server hold it to the rule of imports. That costs one request, for such paths alone. A server of an earlier release refuses that request, and so the write.
+Refusing every such level in the command would have stopped tables that lie under `env=prod/`.
+
+**Test.** `ImportedValuesTest.aWriteIsHeldToTheLevelsOfFoldersThatTheTableKnows`.
