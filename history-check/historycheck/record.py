@@ -16,6 +16,7 @@ CALLS = "calls.jsonl.gz"
 FAULTS = "faults.jsonl"
 NO_REPLY = 0
 LEVEL_RELEASED = "restart-at-newest-level"
+OLD_RELEASE = "begin-on-an-old-release"
 STORE_LOST = "store-lost"
 # The feature level of the last release, at which a trial begins.
 HELD_LEVEL = 3
@@ -85,10 +86,6 @@ class Fault:
     nodes: list[str]
     clock_seconds: float = 0
     delays_clients: bool = False
-
-    def may_have_delayed(self, call: Call) -> bool:
-        """Whether a server may have got the request with no sign that its client had given up."""
-        return self.delays_clients and call.unknown and self.start < call.end + 1 and call.start < self.end
 
 
 class Recorder:

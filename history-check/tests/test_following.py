@@ -52,6 +52,12 @@ class FollowingTest(unittest.TestCase):
         broken = broken_by("scan", {"snapshot_id": 12}, 410, {"error": "expired"}, "upsert", change)
         self.assertEqual(broken, {Promise.RETENTION})
 
+    def test_a_read_that_names_no_snapshot_is_never_expired(self) -> None:
+        change = Call("source", "t", "", 5.2, 5.4, {"operation": "expire"}, 200, {"snapshot_id": 13})
+        for request in {}, {"snapshot_id": 12}:
+            broken = broken_by("scan", request, 410, {"error": "expired"}, "upsert", change)
+            self.assertEqual(Promise.RETENTION in broken, not request)
+
     def test_a_rollback_does_not_expire_what_it_keeps(self) -> None:
         broken = broken_by("scan", {"snapshot_id": 11}, 410, {"error": "expired"}, "rollback")
         self.assertEqual(broken, {Promise.RETENTION})

@@ -160,6 +160,12 @@ class JudgeTest(unittest.TestCase):
         sample.doctor("prefix", rows(8, low, high) | {"stats": {"files_scanned": 0, "data_reads": 1}})
         self.assertIn(Promise.INDEX_ANSWERS, sample.verdict().violations)
 
+    def test_a_read_that_names_no_instant_is_not_expired_however_slow_it_is(self) -> None:
+        sample = Sample()
+        sample.add("slow", "scan", {}, {"error": "expired"}, {}, 410)
+        sample.calls["slow"].end += 86400
+        self.assertIn(Promise.RETENTION, sample.verdict().violations)
+
     def test_progress_may_not_fall_across_a_purge(self) -> None:
         sample = fall_after_an_expiry()
         low = sample.calls["more progress"]
@@ -298,15 +304,13 @@ class JudgeTest(unittest.TestCase):
         sample.faults.append(Fault("partition-from-everyone", 0, 99, ["s"], delays_clients=True))
         self.assertIn(Promise.DROPS_ARE_FINAL, sample.verdict().violations)
 
-    def test_a_limit_may_come_back_only_if_the_network_delayed_an_unguarded_one(self) -> None:
+    def test_no_limit_may_come_back_even_if_the_network_delayed_an_unguarded_one(self) -> None:
         sample = Sample()
         sample.add("late", "limit", {"max_rows_per_second": 10}, {}, ABORTED, 0)
         sample.doctor("limited", LOWER_LIMIT)
         sample.faults.append(Fault("freeze", 0, 99, ["s"]))
         self.assertIn(Promise.LIMITS_STAY, sample.verdict().violations)
         sample.faults.append(Fault("partition-from-everyone", 0, 99, ["s"], delays_clients=True))
-        self.assert_passes(sample)
-        sample.calls["late"].note = ABORTED | {"seen": "id:9"}
         self.assertIn(Promise.LIMITS_STAY, sample.verdict().violations)
 
     def test_reads_from_peers_add_up_over_restarts(self) -> None:

@@ -14,7 +14,6 @@ _POSSIBLE = {
     "drop": {"not_found"},
     "scan": {"expired"},
     "lookup": {"expired", "not_found"},
-    "verify": {"expired"},
 }
 
 
@@ -79,6 +78,8 @@ def _judge_sequence(reads: list[Call], source: Source, verdict: Verdict) -> None
 
 def _may_have_expired(read: Call, source: Source, answered: list[Call]) -> bool:
     """A snapshot that was rolled back may never have been followed. One that was followed goes only with its files."""
+    if not read.request.keys() & {"snapshot_id", "snapshot-id"}:
+        return False
     asked = source.visible_to(read)[0]
     followed = any(
         one.reply.get("snapshot_id") == asked.reply["snapshot_id"] and one.end < read.start for one in answered

@@ -66,7 +66,7 @@ def judge(record: list[Call], faults: list[Fault]) -> Verdict:
         commits_by_level += judge_levels(calls, commits, faults, verdict)
         for build in builds:
             judge_build(build, verdict)
-            judge_limits(build, faults, verdict)
+            judge_limits(build, verdict)
         if not any(call.kind == "drop_table" for call in calls):
             _judge_recovery(table, calls, verdict)
         all_commits += commits

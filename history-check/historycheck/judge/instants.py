@@ -56,7 +56,10 @@ def judge_retention(
         elif call.says_expired:
             asked = call.note.get("at") or paged.get(call.note.get("chain"))
             asked = asked or (timeline.meant_by(call.request)[0] if call.reads_the_past else None)
-            age = call.end - (call.start if asked is None else replaced_after[bisect_right(instants, asked)])
+            if asked is None:
+                verdict.require(Promise.RETENTION, False, call, "named no instant, and is expired")
+                continue
+            age = call.end - replaced_after[bisect_right(instants, asked)]
             verdict.require(Promise.RETENTION, age >= retain_seconds, call, f"lost instant {asked} within {age:.1f} s")
 
 

@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from math import inf
 
-from ..record import HELD_LEVEL, LEVEL_RELEASED, Call, Fault
+from ..record import HELD_LEVEL, LEVEL_RELEASED, OLD_RELEASE, Call, Fault
 from .commits import Commit
 from .order import HighWater
 from .verdict import Promise, Verdict
@@ -31,6 +31,7 @@ def judge_levels(calls: list[Call], commits: list[Commit], faults: list[Fault], 
 def without_refusals_by_old_nodes(record: list[Call], faults: list[Fault], skew: float) -> list[Call]:
     """The level can rise while a fault hides the last old node. Once that is back, new features are refused again."""
     upgraded = max((fault.end for fault in faults if fault.kind == LEVEL_RELEASED), default=-inf)
+    began_old = any(fault.kind == OLD_RELEASE for fault in faults)
     new_since: dict[str, float] = {}
     for call in record:
         if call.ok and (call.kind == "delete" or call.request.keys() & {"delta", "descending"}):
@@ -40,7 +41,7 @@ def without_refusals_by_old_nodes(record: list[Call], faults: list[Fault], skew:
         message = call.reply.get("message", "")
         if call.error == "refused" and message.startswith("Cannot follow a Delta table yet"):
             return call.start < upgraded + skew + _SECONDS_UNTIL_A_NODE_IS_FORGOTTEN
-        may_be_old = call.start < new_since.get(call.server, upgraded)
+        may_be_old = began_old and call.start < new_since.get(call.server, upgraded)
         return may_be_old and call.status in (400, 404) and bool(_NOT_UNDERSTOOD.match(message))
 
     return [call for call in record if not is_excused(call)]

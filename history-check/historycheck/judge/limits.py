@@ -2,16 +2,14 @@
 
 import sys
 
-from ..record import Fault, Json
+from ..record import Json
 from .builds import Build
 from .order import HighWater
 from .verdict import Promise, Verdict
 
 
-def judge_limits(build: Build, faults: list[Fault], verdict: Verdict) -> None:
+def judge_limits(build: Build, verdict: Verdict) -> None:
     changes = [call for call in build.calls if call.kind == "limit"]
-    if any(fault.may_have_delayed(call) for call in changes if "seen" not in call.note for fault in faults):
-        return
     building = [call for call in build.statuses if call.reply["state"] == "building"]
     asked = HighWater((_limit(call.request), call) for call in changes if call.ok)
     for call in building:

@@ -18,7 +18,7 @@ class Promise(Enum):
     ONLY_READY_SERVES = "Only a ready index answers, and it never says not_ready"
     STATES_ARE_FINAL = "Ready and failed are final, and only an abort fails a sound build"
     DROPS_ARE_FINAL = "A dropped index or table stays away"
-    LIMITS_STAY = "A build has its last rate limit, unless the network delayed an unguarded earlier one"
+    LIMITS_STAY = "A build has its last rate limit"
     COLUMNS_STAY = "An added column is in every later view of its table"
     LEVEL_RISES = "A table's feature level never falls, and rises once no node holds it down"
     DURABLE_PROGRESS = "A build's progress never goes back"

@@ -14,7 +14,9 @@ def recycle(run: Run) -> None:
     name = next(names)
     last_owners: dict[str, Client] = {}
     for life in itertools.count():
-        table = Table(f"{name}#{life}", ["id"], 20, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
+        # With over 50 ids, it begins with a large import that repeats keys.
+        ids = 20 if life % 3 else 60
+        table = Table(f"{name}#{life}", ["id"], ids, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
         reused = name in last_owners
         owner = last_owners[name] = Client(Session(run, table), "owner")
         certain = _is_certain(owner, "create_table", table.definition(), {"tag": f"{life:032x}"} if reused else {})
