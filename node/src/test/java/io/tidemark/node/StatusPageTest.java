@@ -326,21 +326,31 @@ class StatusPageTest {
             assertThat(draw("{rows_done: 10, rows_merged: 0, max_rows_per_second: null}"))
                     .contains("10 of 6,600")
                     .doesNotContain("left");
+
+            String beyondReach = "{rows_done: %d, rows_merged: 0, max_rows_per_second: 600}";
+            draw(beyondReach.formatted(400), 60);
+            draw(beyondReach.formatted(500), 61);
+            assertThat(draw(beyondReach.formatted(600), 62))
+                    .contains("about 82 s left, at 100 rows a second so far, or 11 s at its limit");
         }
     }
 
-    /** Shows a followed table whose build was planned a minute ago. */
     private static String draw(String progress) {
+        return draw(progress, 60);
+    }
+
+    /** Shows a followed table with a build. */
+    private static String draw(String progress, int secondsSinceItsPlan) {
         return String.valueOf(browser.executeAsyncScript("""
                 import("./table.js").then(({showTable}) => {
                   const index = {name: "i", columns: [], state: "building", rows_total: 6600, plan_time: new Date(0).toISOString(),
                     debt_files: 0, runs: 0, bytes: 0, pinned_bytes: 0, lock_ms: {plan: null, final: null}, ...%s};
                   const table = {name: "t", key: [], instant: 1, oldest_instant: 1, files: 0, stored_rows: 0, bytes: 0, retained_bytes: 0,
                     unsettled_keys: 0, feature_level: 1, follows: {catalog: "lake", source: "db.t", lag_seconds: 180}, indexes: [index]};
-                  showTable(table, [], {now_ms: 60000, points: [], builds: []});
+                  showTable(table, [], {now_ms: %d, points: [], builds: []});
                   arguments[0](document.getElementById("indexes").textContent);
                 }).catch((error) => arguments[0](error.stack));
-                """.formatted(progress)));
+                """.formatted(progress, 1000 * secondsSinceItsPlan)));
     }
 
     private static void press(String label) {

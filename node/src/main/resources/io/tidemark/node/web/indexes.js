@@ -6,7 +6,7 @@ import { bytes, count, element, grid, millis, moment, plural, show, span } from 
  *   rows_done: number, rows_merged: number, rows_total: number, plan_instant: number, plan_time: string, max_rows_per_second: number | null,
  *   debt_files: number, runs: number, bytes: number, pinned_bytes: number, lock_ms: {plan: number | null, final: number | null}}} Index
  * @typedef {{since_ms: number, indexes: {name: string, lookups: number, plans: number, last_ms: number | null}[]}} Use
- * @typedef {{sorted: number, merged: number, atBest?: boolean}} Rates
+ * @typedef {{sorted: number, merged: number, atBest?: boolean, seen?: Rates}} Rates
  * @typedef {{time: number, sorted: number, merged: number, limit: number | null}} Reading
  */
 
@@ -51,11 +51,12 @@ function ratesOf(table, index, now) {
   const from = steps.length < STEPS_FOR_A_RATE ? { time: Date.parse(index.plan_time), sorted: 0, merged: 0 } : steps[0];
   const seconds = Math.max(1, now - from.time) / 1000;
   const sorted = Math.min((latest.sorted - from.sorted) / seconds, latest.limit ?? Infinity);
+  const seen = { sorted, merged: (latest.merged - from.merged) / seconds };
   const watched = steps.length >= STEPS_FOR_A_RATE;
   if (latest.limit && sorted < NEAR_LIMIT * latest.limit && !(watched && steps[steps.length - 1].time - from.time >= LIMITED_WATCH_MS)) {
-    return { sorted: latest.limit, merged: 0, atBest: true };
+    return { sorted: latest.limit, merged: 0, atBest: true, seen: watched ? seen : undefined };
   }
-  return !latest.limit && !watched && relimited.has(key) ? { sorted: 0, merged: 0 } : { sorted, merged: (latest.merged - from.merged) / seconds };
+  return !latest.limit && !watched && relimited.has(key) ? { sorted: 0, merged: 0 } : seen;
 }
 
 /**
@@ -70,7 +71,8 @@ function estimate(index, rates) {
   const seconds = (unsorted + cost * (index.rows_total - index.rows_merged)) / (rates.sorted + cost * rates.merged);
   const rate = Math.round(unsorted > 0 || rates.merged === 0 ? rates.sorted : rates.merged);
   if (rates.atBest) {
-    return seconds > 0 ? `at least ${span(seconds)} left` : "";
+    const lately = rates.seen && estimate(index, rates.seen);
+    return lately ? `${lately} so far, or ${span(seconds)} at its limit` : seconds > 0 ? `at least ${span(seconds)} left` : "";
   }
   return seconds > 0 && seconds < Infinity ? `about ${span(seconds)} left, at ${count(rate)} rows a second` : "";
 }
