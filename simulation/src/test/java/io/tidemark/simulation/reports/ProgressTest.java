@@ -52,26 +52,30 @@ class ProgressTest {
         });
     }
 
-    @Test
-    void afterEveryNodeWasKilledAReadWaitsForTheWorkersAndForAllRoundsOfTheBacklog() {
+    /** Rounds that are too slow to wait for leave the read to search the store. */
+    @ParameterizedTest
+    @CsvSource({"10, 2000, 5", "1, 800, 12"})
+    void afterEveryNodeWasKilledAReadWaitsForTheWorkersAndForAllRoundsOfTheBacklog(
+            int newKeys, int delayMillis, int leastSeconds) {
         Story.tell(1, TAGGED, Retention.DEFAULT, SHORT_TAIL.with(Map.of("settle_keys", "4")), story -> {
             story.cluster.machines().stream()
                     .filter(machine -> !story.cluster.servers().contains(machine))
                     .forEach(Machine::crash);
-            IntStream.range(0, 6).forEach(commit -> story.write(rows(commit, 10)));
+            IntStream.range(0, 6).forEach(commit -> story.write(rows(newKeys * commit, 10)));
             story.cluster.servers().forEach(Machine::crash);
             story.cluster.servers().forEach(Machine::restart);
             story.cluster
                     .world()
                     .after(Duration.ofSeconds(5), () -> story.cluster.machines().forEach(Machine::restart));
-            delayEach(story, call -> call.writes() && call.subject().contains(".deaths"), Duration.ofMillis(800));
+            delayEach(
+                    story, call -> call.writes() && call.subject().contains(".deaths"), Duration.ofMillis(delayMillis));
             long startNanos = story.client.process().nanoTime();
 
             assertThat(story.client
                             .read(null, ReadOptions.LATEST, Duration.ZERO)
                             .rows())
-                    .hasSize(15);
-            assertThat(story.client.process().since(startNanos)).isGreaterThan(Duration.ofSeconds(12));
+                    .hasSize(10 + 5 * newKeys);
+            assertThat(story.client.process().since(startNanos)).isGreaterThan(Duration.ofSeconds(leastSeconds));
             delaying = false;
         });
     }

@@ -3,6 +3,7 @@ package io.tidemark.engine.cluster.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -30,6 +31,8 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** There is no worker, so each file stays debt. */
 class TablesThatShareFilesTest {
@@ -38,6 +41,7 @@ class TablesThatShareFilesTest {
             List.of(new ColumnDefinition("a", "long", true), new ColumnDefinition("b", "long", true)), List.of());
 
     private final ObjectStore store = new MemoryStore();
+    private volatile int level = FeatureLevel.NEWEST;
 
     @AutoClose
     private final SystemScheduler scheduler = new SystemScheduler();
@@ -54,10 +58,9 @@ class TablesThatShareFilesTest {
             "only",
             new ImportPolicy(List.of(URI.create("file:///lake/")), List.of()),
             new Membership() {
-                /** Below level 5, a table that is made again repeats the ids of its indexes. */
                 @Override
                 public int agreedLevel() {
-                    return 4;
+                    return level;
                 }
             });
 
@@ -76,8 +79,10 @@ class TablesThatShareFilesTest {
         assertThat(find("second", 2)).containsExactly(List.of(1L, 2L));
     }
 
-    @Test
-    void aTableThatIsMadeAgainFindsTheRowOfANewFileAtAnOldPath() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, FeatureLevel.NEWEST})
+    void aTableThatIsMadeAgainFindsTheRowOfANewFileAtAnOldPath(int agreed) {
+        level = agreed;
         writeFile(1, 2);
         long index = create("t", "a");
         assertThat(find("t", 1)).hasSize(1);
@@ -85,7 +90,7 @@ class TablesThatShareFilesTest {
 
         writeFile(3, 4);
 
-        assertThat(create("t", "a")).isEqualTo(index);
+        assertThat(create("t", "a") == index).as("the index's id repeats").isEqualTo(agreed < 5);
         assertThat(find("t", 3)).containsExactly(List.of(3L, 4L));
     }
 
