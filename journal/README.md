@@ -177,6 +177,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A scan could not name 300 columns](bugs/a-scan-could-not-name-300-columns.md)
 - [One slow reader of a scan got other clients' lookups refused](bugs/a-slow-scan-got-lookups-refused.md)
 - [A slower clock changed a read by time](bugs/a-slower-clock-changed-a-read-by-time.md)
+- [A limit beyond reach hid a build's pace](bugs/a-limit-beyond-reach-hid-a-builds-pace.md)
 - [A used index was called unused](bugs/a-used-index-was-called-unused.md)
 - [An added column ended a resumed read](bugs/an-added-column-ended-a-resumed-read.md)
 - [An Arrow read outlived its caller](bugs/an-arrow-read-outlived-its-caller.md)
@@ -749,6 +750,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Benchmarks that check every answer](decisions/benchmarks-that-check.md)
 - [Assumptions checked against specifications](decisions/checked-against-specifications.md)
 - [Checks that the fixes changed](decisions/checks-that-the-fixes-changed.md)
+- [Promises and tests that gave way](decisions/promises-and-tests-that-gave-way.md)
 - [Faults of other systems](decisions/faults-of-other-systems.md)
 - [Seams for the list of files and for index terms](decisions/seams-for-files-and-terms.md)
 - [Simulating the real code](decisions/simulating-the-real-code.md)
