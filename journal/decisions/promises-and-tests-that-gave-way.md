@@ -13,14 +13,14 @@ A model that wrote none of the fixes gave these verdicts at a5d740c0. *Run* mean
 | W4, W5, X26, X43, 24 long locked steps, a source's slow commits, the failover check's one run | Open. No rule judges the length of a locked step. The 3 s needed "room to spare" in 0.4.0 too. | Text |
 | W6, W7, a followed table's expired snapshots, X33, the upgrade's expiry | Right. The brief has cleanup, and an instant whose deletes or files are gone has no right answer. Sound snapshots no longer expire with a faulty one, except at the rise from level 3 and for a lost vector. | Run: `caveats/26` |
 | W8, X25, X29, X44, T19, T22, T23, a broken page, a take-in of unreadable values | Restored for a long tail and for a damaged shard of up to 250 million rows. The rest is open. To find a page's fault at the take-in would mean decoding the table. | Run: `ProgressTest`; code |
-| W9, X3, X40, R1, R8, M24, a bit that flips, `max_lag_ms` | Open, but restored for a name's next table. The caveat is now out of the promise about damage. | Run: `caveats/24` |
+| W9, X3, X40, R1, R8, M24, a bit that flips, `max_lag_ms` | Open, but restored for a name's next table. | Run: `caveats/24` |
 | W10, X12, U15, F26, lost newest slots, a lost catalog entry | Restored with default settings. Open if every witness goes too. | Run: `caveats/10`, `22` |
 | W11, I3, a purge that repeats work | Restored, in the promise and in the judge. | Run: `KeptProgressTest`, the history check |
 | W12, I7, I5, I10, appends that are debt | Right. Lookups scan debt, so no row is missed and no writer waits. | Code |
 | W14, X38, X39, L22, 120 TB and 1,000 machines | Not shown, and the manual says so. The page of promises holds no old runs. | Text |
 | Current columns, 100 snapshots, Spark's cache, a catalog that is away, L11, L12 | Right. Each gives an error where the answer is unknown, or is the client's own setting. `table@INSTANT` reaches any retained instant. | Run: `caveats/35`; text |
 | K29, appends that conflict or wait for copies | Right. An append can rest on a read, and passing it doubled rows. | Text |
-| X4, late copies, a jumping clock | Restored for drops, creations, rejections and limits. Open for `clean`, `columns` and `durations`. "With one exception" is now out of the promise. | Run: `caveats/43`; code |
+| X4, late copies, a jumping clock | Restored for drops, creations, rejections and limits. Open for `clean`, `columns` and `durations`. | Run: `caveats/43`; code |
 | X6, X9, X41, X45, a Flink job that is down for a day | Right. The period is stated, or the operator asks for the loss by name. | Text |
 | X8, duplicates of a first import | Right, since they are the files' rows and are counted. Engines no longer trust that key. | Run: `caveats/21` |
 | X11, X13, a second pool of MinIO | Right. These are stated assumptions about proxies and stores. Running nodes still do not probe again. | Text |
