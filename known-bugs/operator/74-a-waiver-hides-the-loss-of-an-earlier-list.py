@@ -20,7 +20,7 @@ def case(site):
         node.commit("t", files=[site.put(name, {"id": ids}).as_uri()])
         node.write("t", {"id": ids[:1]}, "deletes")
         node.insist("POST", "/v1/tables/t/compact", {"purge": True})
-        node.insist("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0})
+        node.insist("POST", "/v1/tables/t/clean", {"purge": True, "retain_seconds": 0}, headers=node.seen("t"))
         assert name in str(left())
         return lists_and_witnesses() - before
 

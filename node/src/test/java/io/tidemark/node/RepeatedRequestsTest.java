@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Copies of requests that arrive late, on a connection that is still open. */
 @Tag("slow")
@@ -182,6 +184,41 @@ class RepeatedRequestsTest {
 
         assertThat(clean.get().invalid()).contains("late copy");
         assertThat(delete.get().invalid()).contains("late copy");
+    }
+
+    @Test
+    void noCopyOfACleanupExpiresALaterInstant() {
+        String clean = "{'retain_seconds': 0}";
+        String mild = "{'retain_seconds': 600}";
+        table.write("n\n0\n");
+        List.of(clean, clean, mild).forEach(body -> table.post("/clean", body).ok());
+        JsonNode oldest = table.get("").ok().get("oldest_instant");
+        table.write("n\n1\n");
+
+        assertThat(table.post("/clean", clean).invalid()).contains("late copy", "Tidemark-Seen");
+
+        assertThat(table.post("/clean", mild).ok().get("oldest_instant")).isEqualTo(oldest);
+        assertThat(asSeenNow().post("/clean", clean).ok().get("oldest_instant")).isNotEqualTo(oldest);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "/columns | {'name': 'm', 'type': 'int'}",
+                "/durations | {'units': {'n': 'seconds'}}",
+                "/repair | {'trust': true}"
+            })
+    void noCopyOfAColumnAUnitOrAnOwnersWordReachesTheNextTable(String path, String body) {
+        table.post(path, body).ok();
+        table.post(path, body).ok();
+        table.dropAsSeen();
+        create();
+
+        assertThat(table.post(path, body).invalid()).contains("late copy", "Tidemark-Seen");
+
+        asSeenNow().post(path, body).ok();
     }
 
     @Test

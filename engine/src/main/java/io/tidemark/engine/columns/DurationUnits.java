@@ -54,6 +54,10 @@ public final class DurationUnits {
         return known;
     }
 
+    public static boolean areRecorded(Map<String, String> properties, Set<String> fields) {
+        return fields.stream().allMatch(field -> properties.containsKey(PREFIX + field));
+    }
+
     /** Throws {@code invalid} unless the table could hold numbers in this field. */
     public static void checkField(Schema schema, String field) {
         if (!holdsNumbers(schema.columns(), field)) {

@@ -291,9 +291,13 @@ public record NewPartitions(NodeContext context, Server server, ImportPolicy pol
         times(table).checkAdded(table, "the Parquet file", timesOfDay);
         DurationUnits units = unitsOf(table);
         units.add("the Parquet file", understoodBy(table, unitsByField));
-        if (!inParts || table.header().level() < PropertyChanges.FEATURE_LEVEL) {
+        if (recordsUnitsAtOnce(table, inParts)) {
             declare(table, units.added());
         }
+    }
+
+    public static boolean recordsUnitsAtOnce(TableState table, boolean inParts) {
+        return !inParts || table.header().level() < PropertyChanges.FEATURE_LEVEL;
     }
 
     private static Map<String, String> understoodBy(TableState table, Map<String, String> units) {

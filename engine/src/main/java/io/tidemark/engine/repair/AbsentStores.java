@@ -123,7 +123,7 @@ public final class AbsentStores {
                 .toList();
         if (!lost.isEmpty()) {
             LostDeletes deletes =
-                    new LostDeletes(term, LossInquiry.proofIn(lost).orElseThrow());
+                    new LostDeletes(term, LossInquiry.proofIn(lost, List.of()).orElseThrow());
             retake.accept(deletes.harmedFiles(state));
             deletes.dropShards();
         }

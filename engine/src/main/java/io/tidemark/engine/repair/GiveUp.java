@@ -40,7 +40,9 @@ public record GiveUp(Term term, boolean vouched) {
         archive.stream()
                 .filter(run -> locations.contains(run.location()))
                 .forEach(run -> others.put(run.location(), new ReadReceipts(run)));
-        LossInquiry.Proof proof = new LossInquiry(term, vouched).prove(state, files, others);
+        LossInquiry inquiry = new LossInquiry(term, vouched);
+        LossInquiry.Proof proof = inquiry.prove(state, files, others);
+        inquiry.restore(state, ofDeletes, locations).forEach(ofDeletes::remove);
 
         requireNamedIfInputsAreSound(state, files, names, locations);
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));

@@ -2,6 +2,7 @@ package io.tidemark.engine.repair;
 
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.settling.RoundsWithout;
 import io.tidemark.store.Twins;
@@ -11,9 +12,11 @@ import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -29,15 +32,20 @@ public record LivenessRepair(Term term) {
     public List<DamagedObjectException> mend() {
 
         TableState state = term.confirmedState();
-        List<DamagedObjectException> damaged = new LivenessObjects(state)
-                .damaged(term.node(), term.readFaults()).stream()
-                        .filter(damage ->
-                                !new LostKeys(term).mend(damage.location()) && !restore(state, damage.location()))
-                        .toList();
+        List<DamagedObjectException> damaged = new ArrayList<>();
+        List<DamagedObjectException> otherCopies = new ArrayList<>();
+        for (DamagedObjectException damage : new LivenessObjects(state).damaged(term.node(), term.readFaults())) {
+            List<DamagedObjectException> copies =
+                    new LostKeys(term).mend(damage.location()) ? List.of() : restore(state, damage);
+            if (!copies.isEmpty()) {
+                damaged.add(damage);
+                otherCopies.addAll(copies);
+            }
+        }
         Set<String> lost = stillNeeded(damaged.stream().map(DamagedObjectException::location));
 
         if (!lost.isEmpty()
-                && LossInquiry.proofIn(damaged).orElse(null) instanceof LossInquiry.Proof proof
+                && LossInquiry.proofIn(damaged, otherCopies).orElse(null) instanceof LossInquiry.Proof proof
                 && state.following() == null) {
             try {
                 new LostDeletes(term, proof.among(lost)).remakeVectors();
@@ -52,12 +60,16 @@ public record LivenessRepair(Term term) {
                 .toList();
     }
 
-    private boolean restore(TableState state, String location) {
-        return new LivenessObjects(state)
-                                .reads(FileQuery.withVectorIn(Set.of(location)))
-                                .get(location)
-                        instanceof ReadLiveness read
-                && new NewDeletes(term.node()).restore(location, read);
+    private List<DamagedObjectException> restore(TableState state, DamagedObjectException damage) {
+        String location = damage.location();
+        ReadLiveness read = Objects.requireNonNull(new LivenessObjects(state)
+                .reads(FileQuery.withVectorIn(Set.of(location)))
+                .get(location));
+        NewDeletes deletes = new NewDeletes(term.node());
+        if (ReadFaults.mayComeBack(damage)) {
+            return deletes.tryToRestore(term, state, location, read) ? List.of() : List.of(damage);
+        }
+        return deletes.restore(location, read, NewDeletes.judgeOfUpkeep(term, state, location));
     }
 
     public static void requireNone(List<DamagedObjectException> left) {
@@ -73,9 +85,8 @@ public record LivenessRepair(Term term) {
 
     void giveUp(Set<String> objects, LossInquiry.Proof proof) {
         Following.refuseWrite(term.state());
-        Set<String> lost = stillNeeded(objects.stream()
-                .filter(proof::covers)
-                .filter(location -> !restore(term.state(), location) && !new LostKeys(term).remake(location)));
+        Set<String> lost = stillNeeded(
+                objects.stream().filter(proof::covers).filter(location -> !new LostKeys(term).remake(location)));
         if (lost.isEmpty()) {
             return;
         }

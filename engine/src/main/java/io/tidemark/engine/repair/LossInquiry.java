@@ -51,9 +51,9 @@ record LossInquiry(Term term, boolean vouched) {
         }
     }
 
-    /** Only if the store has answered for each object. One that it merely fails to give may come back. */
-    static Optional<Proof> proofIn(List<DamagedObjectException> damaged) {
-        return damaged.stream().anyMatch(ReadFaults::mayComeBack)
+    /** Only if the store has answered for each copy of each object. One that it merely fails to give may come back. */
+    static Optional<Proof> proofIn(List<DamagedObjectException> damaged, List<DamagedObjectException> otherCopies) {
+        return Stream.concat(damaged.stream(), otherCopies.stream()).anyMatch(ReadFaults::mayComeBack)
                 ? Optional.empty()
                 : Optional.of(new Proof(
                         damaged.stream().map(DamagedObjectException::location).collect(Collectors.toSet())));
@@ -83,6 +83,23 @@ record LossInquiry(Term term, boolean vouched) {
             }
         });
         return new Proof(locations);
+    }
+
+    /** Writes those of some lost records of deletes again that have a sound copy, and returns them. It refuses as {@link #prove} does. */
+    List<String> restore(TableState state, Map<String, ReadLiveness> lost, Set<String> suspects) {
+        NewDeletes deletes = new NewDeletes(term.node());
+        NewDeletes.Judge judge = (copy, read) -> damageIn(state, copy, suspects, read);
+        return term
+                .scheduler()
+                .map(
+                        List.copyOf(lost.entrySet()),
+                        PARALLEL_FILES,
+                        one -> Optional.of(one.getKey())
+                                .filter(location -> deletes.restore(location, one.getValue(), judge)
+                                        .isEmpty()))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private void requireUnreadable(TableState state, List<DataFile> files, Set<String> suspects) {
@@ -133,6 +150,11 @@ record LossInquiry(Term term, boolean vouched) {
 
     private DamagedObjectException lastingDamage(
             TableState state, String location, Set<String> suspects, Runnable read) {
+        return damageIn(state, location, suspects, read).orElseThrow(() -> refusal(location, "it can be read"));
+    }
+
+    private Optional<DamagedObjectException> damageIn(
+            TableState state, String location, Set<String> suspects, Runnable read) {
         try {
             return term.readFaults()
                     .damageIn(
@@ -140,8 +162,7 @@ record LossInquiry(Term term, boolean vouched) {
                             location,
                             suspects,
                             vouched ? ReadFaults.Patience.OF_A_VOUCHED_LOSS : ReadFaults.Patience.OF_A_LOSS,
-                            read)
-                    .orElseThrow(() -> refusal(location, "it can be read"));
+                            read);
         } catch (TidemarkException e) {
             throw e.code() == ErrorCode.UNAVAILABLE ? refusal(location, "its trouble may pass. " + e.getMessage()) : e;
         }

@@ -5,6 +5,8 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.job.ReadFaults;
+import io.tidemark.engine.job.Term;
 import io.tidemark.store.MemoryStore;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -15,8 +17,12 @@ import io.tidemark.timeline.change.DeletesLogged;
 import io.tidemark.timeline.change.DeletesMerged;
 import io.tidemark.timeline.change.RowsDeleted;
 import io.tidemark.timeline.change.VectorsGrown;
+import io.tidemark.timeline.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -71,15 +77,45 @@ public final class NewDeletes {
         }
     }
 
-    /** Writes both copies again, if there is a sound spare. */
-    boolean restore(String location, ReadLiveness read) {
+    /**
+     * Writes a damaged object again from its twin or its spare. Throws if one of those may be readable soon, or if a write fails.
+     *
+     * @return what is wrong with each of them, or nothing if one was sound
+     */
+    List<DamagedObjectException> restore(String location, ReadLiveness read, Judge judge) {
+        List<DamagedObjectException> damaged = new ArrayList<>();
+        for (String copy : List.of(Twins.of(location), spareOf(location))) {
+            List<Consumer<String>> writers = new ArrayList<>();
+            judge.damageIn(copy, () -> writers.add(prove(copy, location, read))).ifPresent(damaged::add);
+            if (!writers.isEmpty()) {
+                Stream.of(location, Twins.of(location))
+                        .filter(name -> !name.equals(copy))
+                        .forEach(writers.getFirst());
+                LOG.warn("{} was missing or damaged, and has been written again from {}", location, copy);
+                return List.of();
+            }
+        }
+        return damaged;
+    }
+
+    /** For callers that give nothing up after a failure, and have other work to do. */
+    boolean tryToRestore(Term term, TableState state, String location, ReadLiveness read) {
         try {
-            List.of(location, Twins.of(location)).forEach(prove(spareOf(location), location, read));
-        } catch (TidemarkException none) {
+            return restore(location, read, judgeOfUpkeep(term, state, location)).isEmpty();
+        } catch (TidemarkException e) {
+            LOG.warn("Cannot write {} again. {}", location, e.getMessage());
             return false;
         }
-        LOG.warn("{} and its twin were missing or damaged, and have been written again", location);
-        return true;
+    }
+
+    /** Runs a read of one copy, as {@link ReadFaults#damageIn} does. */
+    interface Judge {
+        Optional<DamagedObjectException> damageIn(String copy, Runnable read);
+    }
+
+    static Judge judgeOfUpkeep(Term term, TableState state, String location) {
+        return (copy, read) ->
+                term.readFaults().damageIn(state, copy, Set.of(location), ReadFaults.Patience.OF_UPKEEP, read);
     }
 
     /** Reads one copy of an object, and returns what writes it under another name. */
@@ -109,7 +145,7 @@ public final class NewDeletes {
         }
     }
 
-    private static String spareOf(String location) {
+    public static String spareOf(String location) {
         return location.substring(0, location.lastIndexOf('.')) + SPARE;
     }
 

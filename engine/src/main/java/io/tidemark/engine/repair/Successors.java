@@ -92,7 +92,7 @@ public final class Successors {
                 // One that has been replaced in its turn was read for that, and another round may have deleted it.
                 .filter(_ -> NamedObjects.twinned(term.confirmedState()).anyMatch(location::equals));
         Optional<DamagedObjectException> damage = look.get();
-        if (damage.isPresent() && newDeletes.restore(location, read)) {
+        if (damage.isPresent() && newDeletes.tryToRestore(term, state, location, read)) {
             damage = look.get();
         }
         if (damage.isPresent()) {

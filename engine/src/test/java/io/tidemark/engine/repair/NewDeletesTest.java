@@ -2,8 +2,10 @@ package io.tidemark.engine.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
@@ -20,6 +22,7 @@ import io.tidemark.timeline.state.VectorRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -59,8 +62,12 @@ class NewDeletesTest {
         Twins.put(store, PACK, new byte[sound.length]);
 
         assertThatThrownBy(() -> newDeletes.readBack(change)).hasMessageContaining("was not recorded");
-        assertThat(newDeletes.restore(PACK, new ReadLiveness(List.of(), List.of(), List.of(slice))))
-                .isTrue();
+        assertThat(newDeletes.restore(
+                        PACK,
+                        new ReadLiveness(List.of(), List.of(), List.of(slice)),
+                        (_, read) ->
+                                Optional.ofNullable(catchThrowableOfType(DamagedObjectException.class, read::run))))
+                .isEmpty();
         assertThat(List.of(store.get(PACK), store.get(Twins.of(PACK)))).allMatch(bytes -> Arrays.equals(bytes, sound));
     }
 }

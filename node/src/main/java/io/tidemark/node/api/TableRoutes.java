@@ -89,7 +89,14 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
 
     private Object addColumn(Exchange exchange) {
         ColumnDefinition column = column(Json.parse(exchange.bodyBytes()));
-        Target.of(server, exchange).execute(new AddColumn(column));
+        Target target = Target.of(server, exchange);
+        List<?> copy = List.of("column", column.name(), column.type(), column.required());
+        if (target.table().schema().columns().stream()
+                .noneMatch(old -> old.name().equals(column.name()))) {
+            target.refuseIfMeantForEarlierTable(copy);
+        }
+        target.keepFromNextTable(copy);
+        target.execute(new AddColumn(column));
         return views().table(state(exchange));
     }
 

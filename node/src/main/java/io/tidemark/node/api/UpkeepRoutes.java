@@ -56,17 +56,33 @@ record UpkeepRoutes(NodeContext context, Server server) {
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
         Target target = Target.of(server, exchange);
         Reserve reserve = new Reserve(context.store(), context.scheduler());
-        Optional<?> retention = request.value("retain_seconds");
-        target.refuseIfMeantForEarlierTable(List.of("clean", retention));
+        List<?> copy = List.of("clean", Optional.ofNullable(command.retainSeconds()), command.purge());
+        Clean bounded =
+                target.boundByFirstCopy(copy, command, context.scheduler().nowMillis());
         reserve.drawIfFull();
-        target.execute(command);
-        // A full store has room for the note only now.
-        retention.ifPresent(_ -> target.keepFromNextTable(List.of("clean", retention)));
+        boolean owesNote = command.retainSeconds() != null && !takesNote(target, copy);
+        target.execute(bounded);
+        if (owesNote) {
+            target.keepFromNextTable(copy);
+        }
         reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()
                 ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)
                 : instants(cleaned);
+    }
+
+    /** A full store has room for the note only after the cleanup. */
+    private static boolean takesNote(Target target, List<?> request) {
+        try {
+            target.keepFromNextTable(request);
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private Object map(Exchange exchange) {
@@ -78,13 +94,19 @@ record UpkeepRoutes(NodeContext context, Server server) {
     private Object repair(Exchange exchange) {
         Fields request = exchange.fields("give_up", "trust", "digest", "rewritten");
         Target target = Target.of(server, exchange);
-        target.execute(new Repair(
+        Repair command = new Repair(
                 request.optionalTexts("give_up").orElse(List.of()),
                 request.flag("trust"),
                 request.flag("digest"),
                 request.optionalTexts("rewritten")
                         .filter(names -> !names.isEmpty())
-                        .orElse(null)));
+                        .orElse(null));
+        // The owner's word is about the files of one table.
+        if (!command.giveUp().isEmpty() || command.trust() || command.rewritten() != null) {
+            target.keepToFirstTable(
+                    List.of("repair", command.giveUp(), command.trust(), Optional.ofNullable(command.rewritten())));
+        }
+        target.execute(command);
         TableState before = target.table();
         TableState after = state(exchange);
 

@@ -93,7 +93,7 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
             server.writes().partBegins();
         }
         PartUpload upload = new PartUpload(exchange);
-        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, units, true), kind);
+        String part = upload.write(context, spool, state, units -> holdToUnits(exchange, state, units, true), kind);
         if (upload.isSparse() && state.header().level() < ReplacedValues.LEVEL_OF_THE_GUARD) {
             // This stands in for a sequencer of an earlier release. Only the commit knows of its other parts.
             new ReplacedValues(state, server.reader(state)).requireNoneLostByParts(List.of(part), List.of());
@@ -108,19 +108,28 @@ record WriteRoutes(NodeContext context, Server server, Spool spool, FileAccess a
                 .filter(JsonNode::isObject)
                 .orElseThrow(() -> ErrorCode.INVALID.error("Invalid 'units': give an object with each field's unit"))
                 .forEachEntry((field, unit) -> units.put(field, unit.asText()));
-        TableState table = Target.of(server, exchange).table();
+        Target target = Target.of(server, exchange);
+        TableState table = target.table();
+        boolean inParts = request.flag("in_parts");
+        if (NewPartitions.recordsUnitsAtOnce(table, inParts)) {
+            List<?> copy = List.of("durations", units);
+            if (!DurationUnits.areRecorded(table.header().properties(), units.keySet())) {
+                target.refuseIfMeantForEarlierTable(copy);
+            }
+            target.keepFromNextTable(copy);
+        }
         Following.refuseWrite(table);
         units.keySet().forEach(field -> DurationUnits.checkField(table.schema(), field));
-        holdToUnits(exchange, units, request.flag("in_parts"));
+        holdToUnits(exchange, table, units, inParts);
         return Map.of();
     }
 
     /** A table that has no sequencer yet refuses the first tries, and the sender would have to upload again. */
-    private void holdToUnits(Exchange exchange, Map<String, String> units, boolean inParts) {
+    private void holdToUnits(Exchange exchange, TableState table, Map<String, String> units, boolean inParts) {
         long startNanos = context.scheduler().nanoTime();
         while (true) {
             try {
-                partitions(exchange).holdToUnits(Target.of(server, exchange).table(), units, inParts);
+                partitions(exchange).holdToUnits(server.latest(table), units, inParts);
                 return;
             } catch (TidemarkException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE

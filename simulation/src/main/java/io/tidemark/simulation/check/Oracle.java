@@ -20,6 +20,7 @@ import io.tidemark.simulation.world.World;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.DeletionBegun;
 import io.tidemark.timeline.change.DeletionFailed;
@@ -45,6 +46,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +180,7 @@ public final class Oracle implements StoreWatcher {
     }
 
     /** @param ofLostDeletes whether a repair may be running that found no copy of one of that state's vectors */
-    public void expectRepairs(Predicate<TableState> ofLostDeletes) {
+    public void expectRepairs(BiPredicate<TableState, Cleaned> ofLostDeletes) {
         retentions.expectRepairs(ofLostDeletes);
     }
 

@@ -9,7 +9,7 @@ import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Checks by the world's true time that cleanup shortens no retention. */
 final class Retentions {
@@ -18,7 +18,7 @@ final class Retentions {
     private final List<Long> landedNanos = new ArrayList<>();
 
     private long shortestAskedSeconds = Long.MAX_VALUE;
-    private Predicate<TableState> repairsLostDeletes = _ -> false;
+    private BiPredicate<TableState, Cleaned> repairsLostDeletes = (_, _) -> false;
 
     Retentions(World world) {
         this.world = world;
@@ -28,7 +28,7 @@ final class Retentions {
         shortestAskedSeconds = Math.min(shortestAskedSeconds, seconds);
     }
 
-    void expectRepairs(Predicate<TableState> ofLostDeletes) {
+    void expectRepairs(BiPredicate<TableState, Cleaned> ofLostDeletes) {
         repairsLostDeletes = ofLostDeletes;
     }
 
@@ -40,12 +40,14 @@ final class Retentions {
         while (landedNanos.size() <= after.instant()) {
             landedNanos.add(world.nanos());
         }
-        if (!(change instanceof Cleaned)) {
+        if (!(change instanceof Cleaned expiry)) {
             return;
         }
         Retention retention = after.header().retention();
         // A followed table's instants also go with its source's snapshots, and any table's with a lost vector.
-        if (after.horizon() > before.horizon() && after.following() == null && !repairsLostDeletes.test(before)) {
+        if (after.horizon() > before.horizon()
+                && after.following() == null
+                && !repairsLostDeletes.test(before, expiry)) {
             requireAge(after.horizon(), shortestSeconds(retention), "The instants");
         }
         if (after.ledger().voidBefore() > before.ledger().voidBefore()) {

@@ -106,7 +106,22 @@ final class ScriptedMutations {
                             "A new record of deletes has a spare until cleanup has read it",
                             "Write none",
                             new Edit("NewDeletes", "copyTo.accept(spareOf(location));", ""))
-                    .shownBy("SuccessorsTest#soItIs*"));
+                    .shownBy("SuccessorsTest#soItIs*"),
+            new Mutation(
+                            "spare-may-pass",
+                            "A plain repair expires nothing while the store only fails to give a twin or a spare",
+                            "Go by the first copy",
+                            new Edit("LivenessRepair", "otherCopies.addAll(copies);", ""))
+                    .shownBy("SuccessorsTest#troubleWithTheLastCopyExpires*"),
+            new Mutation(
+                            "spare-before-loss",
+                            "Deletes are given up only once each of their copies is proved lost",
+                            "Go by the first copy",
+                            new Edit(
+                                    "GiveUp",
+                                    "inquiry.restore(state, ofDeletes, locations).forEach(ofDeletes::remove);",
+                                    ""))
+                    .shownBy("SuccessorsTest#troubleWithTheLastCopyGivesUp*"));
 
     private ScriptedMutations() {}
 }

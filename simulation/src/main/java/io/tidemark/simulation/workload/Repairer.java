@@ -5,6 +5,7 @@ import io.tidemark.core.ErrorCode;
 import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.Repair;
+import io.tidemark.engine.repair.NewDeletes;
 import io.tidemark.simulation.check.Oracle;
 import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Cluster;
@@ -14,6 +15,8 @@ import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.Violation;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.change.Change;
+import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.Fenced;
 import io.tidemark.timeline.change.FilesWithdrawn;
 import io.tidemark.timeline.change.VectorsGrown;
 import io.tidemark.timeline.state.DataFile;
@@ -38,7 +41,11 @@ final class Repairer {
     /** The vectors that had no sound copy at some time during the repairs that may still run. */
     private final Set<String> lost = new HashSet<>();
 
+    /** Only plain repairs count, since one that would give up a sound file ends before it mends anything. */
     private boolean repairMayRun;
+
+    private boolean awaitsRepair;
+    private long lastEventBefore;
 
     Repairer(Cluster cluster, Client client) {
         this.cluster = cluster;
@@ -48,8 +55,6 @@ final class Repairer {
     }
 
     void step() {
-        repairMayRun = true;
-        noteLosses(oracle.state());
         try {
             if (dice.nextBoolean()) {
                 giveUpASoundFile();
@@ -79,13 +84,23 @@ final class Repairer {
                     mendsOnlyLosses(grown, oracle.stateAt(grown.pin())),
                     () -> "A sound vector was replaced at " + state.instant());
         }
+        // A repair ends with its sequencer's term. A repeat must find the loss again.
+        if (change instanceof Fenced) {
+            repairMayRun = awaitsRepair;
+            lost.clear();
+        }
         if (repairMayRun) {
             noteLosses(state);
         }
     }
 
-    boolean repairsALossIn(TableState state) {
-        return repairMayRun && state.retainedFiles().anyMatch(this::hasLostVector);
+    /** A repair's record does nothing but move the horizon to an event, which was the last at some time during that repair. */
+    boolean repairsALossIn(TableState state, Cleaned expiry) {
+        return repairMayRun
+                && expiry.equals(new Cleaned(expiry.horizon(), 0, List.of(), List.of()))
+                && expiry.horizon() >= lastEventBefore
+                && state.history().containsKey(expiry.horizon())
+                && state.retainedFiles().anyMatch(this::hasLostVector);
     }
 
     /** A record with no vector follows the expiry of the instants that alone needed a lost one. */
@@ -104,7 +119,12 @@ final class Repairer {
     private void noteLosses(TableState state) {
         vectorsOf(state)
                 .filter(vector -> Stream.of(vector, Twins.of(vector)).allMatch(cluster.faults()::harms))
+                .filter(vector -> !isSound(NewDeletes.spareOf(vector)))
                 .forEach(lost::add);
+    }
+
+    private boolean isSound(String location) {
+        return cluster.stores(location) && !cluster.faults().harms(location);
     }
 
     private static Stream<String> vectorsOf(TableState state) {
@@ -150,10 +170,30 @@ final class Repairer {
                             StoreFault.ofRead(StoreFault.Kind.FAILED, vectors, "the reply broke off"),
                             dice.millis(8000, 25_000)));
         }
-        client.execute(new Repair(List.of(), false, dice.nextBoolean()));
+        if (!repairMayRun) {
+            lastEventBefore =
+                    Objects.requireNonNullElse(oracle.state().history().floorKey(Long.MAX_VALUE), 0L);
+        }
+        repairMayRun = true;
+        awaitsRepair = true;
+        noteLosses(oracle.state());
+        try {
+            client.execute(new Repair(List.of(), false, dice.nextBoolean()));
+            noteEnd();
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE) {
+                noteEnd();
+            }
+            throw e;
+        } finally {
+            awaitsRepair = false;
+        }
+        cluster.world().reach(RarePath.REPAIR_DONE);
+    }
+
+    private void noteEnd() {
         repairMayRun = false;
         lost.clear();
-        cluster.world().reach(RarePath.REPAIR_DONE);
     }
 
     private void trouble(String location, TidemarkException error, Duration duration) {

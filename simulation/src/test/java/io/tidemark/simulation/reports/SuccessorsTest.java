@@ -3,8 +3,11 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.StoreFault;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.Clean;
@@ -107,12 +110,87 @@ class SuccessorsTest {
             Step.SETTLING.take(story);
             List<String> copies = copiesOfOutputs(Step.SETTLING, story).toList();
             copies.forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
-            restartAll(story);
 
             story.client.execute(new Repair(copies.subList(0, 1), false, false));
 
+            // Only now, since a new sequencer's cleanup could write it again before the repair.
+            restartAll(story);
             assertThat(story.equalTo("id", 1)).isEmpty();
         });
+    }
+
+    /** What keeps a repair from using the one sound copy. */
+    enum Trouble {
+        SPARE_FAILS(".spare", StoreFault.Kind.FAILED),
+        SPARE_IS_DENIED(".spare", StoreFault.Kind.DENIED),
+        SPARE_IS_THROTTLED(".spare", StoreFault.Kind.THROTTLED),
+        TWIN_IS_DENIED(".twin", StoreFault.Kind.DENIED),
+        WRITES_FAIL("", StoreFault.Kind.FAILED);
+
+        final String suffix;
+        final StoreFault.Kind kind;
+
+        Trouble(String suffix, StoreFault.Kind kind) {
+            this.suffix = suffix;
+            this.kind = kind;
+        }
+
+        void cause(Story story, List<String> copies, Duration duration) {
+            copies.stream()
+                    .limit(this == TWIN_IS_DENIED ? 1 : 2)
+                    .forEach(copy -> story.cluster.oracle().corrupt(copy, 0));
+            restartAll(story);
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> this == WRITES_FAIL
+                                    ? call.writes() && copies.contains(call.subject())
+                                    : call.subject().endsWith(suffix),
+                            call -> error(call.subject()),
+                            duration);
+        }
+
+        private TidemarkException error(String location) {
+            StoreFault fault = StoreFault.ofRead(kind, location, "not now");
+            return kind == StoreFault.Kind.DENIED ? new DamagedObjectException(location, "it is denied", fault) : fault;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void troubleWithTheLastCopyExpiresNothing(Trouble trouble) {
+        before(Step.FOLDING, (story, _) -> {
+            Step.FOLDING.take(story);
+            long horizon = story.state().horizon();
+            List<String> copies = copiesOfOutputs(Step.FOLDING, story).toList();
+            story.client.execute(new Compact(true));
+            trouble.cause(story, copies, Duration.ofSeconds(25));
+
+            attempt(story, new Repair(List.of(), false, false));
+
+            assertThat(story.state().horizon()).isEqualTo(horizon);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void troubleWithTheLastCopyGivesUpNoDelete(Trouble trouble) {
+        before(Step.SETTLING, (story, _) -> {
+            Step.SETTLING.take(story);
+            List<String> copies = copiesOfOutputs(Step.SETTLING, story).toList();
+            trouble.cause(story, copies, Duration.ofSeconds(25));
+
+            attempt(story, new Repair(copies.subList(0, 1), false, false));
+
+            assertThat(story.equalTo("id", 1)).isEmpty();
+        });
+    }
+
+    /** It may fail, but a plain repair after the trouble may not. */
+    private static void attempt(Story story, Repair repair) {
+        var _ = catchThrowableOfType(TidemarkException.class, () -> story.client.execute(repair));
+        story.cluster.faults().heal();
+        story.client.execute(new Repair(List.of(), false, false));
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import io.tidemark.timeline.log.Timeline;
 import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,9 +38,19 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
 
     /** Writes nothing. */
     public boolean wasMeantForAnEarlierTable(List<?> request) {
+        return firstSightOf(request)
+                .filter(sight -> !sight.startsWith(subject(0)))
+                .isPresent();
+    }
+
+    /** The instant at which an equal request first reached this table. */
+    public Optional<Long> firstInstantOf(List<?> request) {
+        return firstSightOf(request).flatMap(sight -> instantIn(sight, 0));
+    }
+
+    private Optional<String> firstSightOf(List<?> request) {
         String note = noteOf(request);
-        return store.stat(note).isPresent()
-                && !new String(store.get(note), StandardCharsets.UTF_8).startsWith(subject(0));
+        return store.stat(note).map(_ -> new String(store.get(note), StandardCharsets.UTF_8));
     }
 
     private String noteOf(List<?> request) {
@@ -53,11 +64,15 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
     }
 
     public boolean undoesNothingSince(String sight, long indexId, Command command) {
+        return instantIn(sight, indexId)
+                .filter(first -> !(command instanceof Alteration change && change.wouldUndoAnyAfter(first, timeline)))
+                .isPresent();
+    }
+
+    private Optional<Long> instantIn(String sight, long indexId) {
         Matcher same = Pattern.compile(Pattern.quote(subject(indexId)) + "([0-9]{1,18})")
                 .matcher(sight);
-        return same.matches()
-                && !(command instanceof Alteration change
-                        && change.wouldUndoAnyAfter(Long.parseLong(same.group(1)), timeline));
+        return same.matches() ? Optional.of(Long.parseLong(same.group(1))) : Optional.empty();
     }
 
     private String subject(long indexId) {
