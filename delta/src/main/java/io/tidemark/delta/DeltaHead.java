@@ -229,7 +229,7 @@ final class DeltaHead implements SourceHead {
     @Override
     public String planCensus(SourceSnapshot snapshot) {
         TableFolder table = log.table();
-        return table.reading(() -> DeltaJson.text(CensusPlan.of(table, Commit.Mark.parse(snapshot.listing()))));
+        return log.besideCleanup(() -> DeltaJson.text(CensusPlan.of(table, Commit.Mark.parse(snapshot.listing()))));
     }
 
     /** Without the commit's time, which differs between servers if its writer gave none. */

@@ -122,7 +122,7 @@ final class DeltaLog {
     }
 
     /** A writer's cleanup may delete a file between its listing and its read, so only a failure that repeats is the log's. */
-    private <T> T besideCleanup(Callable<T> work) {
+    <T> T besideCleanup(Callable<T> work) {
         String lastFailure = "";
         for (int tries = 1; ; tries++) {
             try {

@@ -11,6 +11,7 @@ import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ReadCache;
 import io.tidemark.core.SystemScheduler;
 import io.tidemark.core.TidemarkException;
+import io.tidemark.engine.Lifetime;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.cluster.server.Caller;
@@ -21,6 +22,7 @@ import io.tidemark.engine.cluster.worker.Worker;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.follow.Follower;
+import io.tidemark.engine.follow.SourceComparison;
 import io.tidemark.engine.lookup.Answer;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.engine.source.Census;
@@ -46,7 +48,9 @@ import io.tidemark.timeline.state.Provenance;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceName;
+import io.tidemark.timeline.state.TableState;
 import java.io.ByteArrayOutputStream;
+import java.lang.reflect.Proxy;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -589,6 +593,31 @@ class DeltaFollowingTest {
         assertThat(sources(racing).look(SourceName.ofDelta(PLACE)).current().id())
                 .isEqualTo(3);
         assertThat(cleaned).isTrue();
+    }
+
+    @Test
+    void aCleanupOfTheLogDuringAComparisonIsNoDamage() {
+        IntStream.range(0, 3).forEach(_ -> commit("{\"commitInfo\":{}}"));
+        follow();
+        build("id", List.of());
+        TableState state = server.table("t");
+        SourceHead real = node.sources().look(SourceName.ofDelta(PLACE)).seenBy(state);
+        SourceHead racing = (SourceHead) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {SourceHead.class}, (_, method, arguments) -> {
+                    Object result = method.invoke(real, arguments);
+                    if (method.getName().equals("planCensus")) {
+                        checkpoint(List.of("a"), false);
+                        cleanLog();
+                    }
+                    return result;
+                });
+        SourceComparison comparison = new SourceComparison(node, server.board(), new Lifetime(scheduler), state);
+
+        assertThatThrownBy(() -> comparison.compare(racing, state.instant(), SourceComparison.Depth.FOOTERS))
+                .isInstanceOfSatisfying(
+                        TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        assertThat(comparison.compare(real, state.instant(), SourceComparison.Depth.FOOTERS))
+                .hasValueSatisfying(found -> assertThat(found.same()).isTrue());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.Lifetime;
@@ -100,7 +101,7 @@ public final class SourceComparison {
         return new Listing(state.files().live().files(), taker -> {
             for (List<TakeCensus> some :
                     Groups.ofSize(census(head, following.spelled(), head.current()), SHARES_AT_ONCE)) {
-                List<TakeCensus.Found> shares = takers.runAll(some);
+                List<TakeCensus.Found> shares = take(head, head.current(), some);
                 shares.forEach(share -> taker.accept(
                         share.entries().stream().map(TakeCensus.Entry::file).toList()));
                 if (some.getFirst().share() == 0) {
@@ -118,7 +119,7 @@ public final class SourceComparison {
     private Findings compare(SourceHead head, SourceSnapshot snapshot, long instant, Depth depth) {
         FilePairs pairs = null;
         for (List<TakeCensus> some : Groups.ofSize(census(head, true, snapshot), SHARES_AT_ONCE)) {
-            List<TakeCensus.Found> shares = takers.runAll(some);
+            List<TakeCensus.Found> shares = take(head, snapshot, some);
             if (pairs == null) {
                 pairs = new FilePairs(
                         takers,
@@ -130,6 +131,20 @@ public final class SourceComparison {
             pairs.compare(shares);
         }
         return Objects.requireNonNull(pairs).finish();
+    }
+
+    /** Delta's cleanup deletes the commits that a plan names, once a checkpoint stands for them. */
+    private List<TakeCensus.Found> take(SourceHead head, SourceSnapshot snapshot, List<TakeCensus> shares) {
+        try {
+            return takers.runAll(shares);
+        } catch (TidemarkException e) {
+            if (Mirror.mayLast(e)
+                    && look().has(snapshot.id())
+                    && !head.planCensus(snapshot).equals(shares.getFirst().listing())) {
+                throw ErrorCode.UNAVAILABLE.error("The source cleaned its log meanwhile. Repeat the request.", e);
+            }
+            throw e;
+        }
     }
 
     private List<TakeCensus> census(SourceHead head, boolean spelled, SourceSnapshot snapshot) {
