@@ -359,6 +359,17 @@ class UnclearInputTest {
     }
 
     @Test
+    void aTableHasItsGuessesFromItsFirstInstant() throws IOException {
+        shell.save("once.csv", "id,name\n007,bond\n");
+        List<Map<String, String>> columns =
+                List.of(Map.of("name", "id", "type", "long"), Map.of("name", "name", "type", "string"));
+
+        site.client.post("/v1/tables", Map.of("name", "once", "columns", columns, "guessed", List.of("id")));
+
+        shell.fails(ExitCode.INVALID, "write once once.csv", "007");
+    }
+
+    @Test
     void valuesToLookUpAreReadFromCsvAsPeopleSaveIt() throws IOException {
         shell.ok("table create stops town:string seq:long");
         shell.ok("write stops - --format csv", "town,seq\nLeeds,1\nLeeds,2\n+44,1\n");

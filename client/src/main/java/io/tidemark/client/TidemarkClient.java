@@ -108,8 +108,22 @@ public final class TidemarkClient implements AutoCloseable {
             List<String> key,
             @Nullable Duration retention,
             @Nullable Duration erasure) {
+        return createTable(name, columns, key, retention, erasure, List.of());
+    }
+
+    /** @param guessed as for {@link Table#markGuessed} */
+    public Table createTable(
+            String name,
+            List<ColumnDefinition> columns,
+            List<String> key,
+            @Nullable Duration retention,
+            @Nullable Duration erasure,
+            List<String> guessed) {
         ObjectNode body =
                 Json.object().put("name", name).putPOJO("columns", columns).putPOJO("key", key);
+        if (!guessed.isEmpty()) {
+            body.putPOJO("guessed", guessed);
+        }
         if (retention != null) {
             body.put("retain_seconds", retention.toSeconds());
         }

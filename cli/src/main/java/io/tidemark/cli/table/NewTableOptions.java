@@ -56,11 +56,17 @@ public final class NewTableOptions {
                 .filter(column -> fromFile.contains(column.name()) && InputRules.isRisky(column.type()))
                 .map(Column::name)
                 .toList();
+        try {
+            return client.createTable(name, columns, key, retention, erasure, guessed);
+        } catch (TidemarkException e) {
+            // During an upgrade, a server may not know that field.
+            if (e.code() != ErrorCode.INVALID || !String.valueOf(e.getMessage()).contains("'guessed'")) {
+                throw e;
+            }
+        }
         Table table = client.createTable(name, columns, key, retention, erasure);
         try {
-            if (!guessed.isEmpty()) {
-                table.markGuessed(guessed);
-            }
+            table.markGuessed(guessed);
         } catch (TidemarkException e) {
             // A server of the last release has no such route, and reads input as it always did.
             if (e.code() != ErrorCode.NOT_FOUND) {

@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.cluster.server.TableDefinition;
 import io.tidemark.engine.command.AddColumn;
 import io.tidemark.engine.imports.NewPartitions;
+import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.schema.Schemas;
@@ -60,8 +61,8 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
     }
 
     private Object create(Exchange exchange) {
-        Fields request =
-                exchange.fields("name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds");
+        Fields request = exchange.fields(
+                "name", "columns", "key", "retain_seconds", "request_seconds", "erase_seconds", "guessed");
         Schema schema = Schemas.create(
                 request.array("columns").stream().map(TableRoutes::column).toList(),
                 request.optionalTexts("key").orElse(List.of()));
@@ -70,7 +71,10 @@ record TableRoutes(NodeContext context, Server server, FileAccess access) {
                 request.integer("request_seconds", 1).orElse(Retention.DEFAULT.requestSeconds()),
                 request.integer("erase_seconds", 0).orElse(Retention.DEFAULT.eraseSeconds()),
                 request.value("erase_seconds").isEmpty());
-        TableDefinition definition = new TableDefinition(request.text("name"), schema, retention);
+        List<Column> guessed = request.optionalTexts("guessed").orElse(List.of()).stream()
+                .map(schema::column)
+                .toList();
+        TableDefinition definition = new TableDefinition(request.text("name"), schema, retention, guessed);
         exchange.visit().caller().requireMayCreate(definition.name());
         Caller caller = new HttpCaller(exchange);
         TableState table = server.createOnce(

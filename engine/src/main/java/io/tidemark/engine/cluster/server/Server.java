@@ -149,10 +149,7 @@ public final class Server implements AutoCloseable {
 
     public TableState createTable(FreeName vacancy, TableDefinition definition) {
         String id = vacancy.newId(host.node().scheduler());
-        return createTable(
-                vacancy,
-                new TableHeader(id, definition.name(), definition.schema(), definition.retention(), false),
-                List.of());
+        return createTable(vacancy, definition.header(id), List.of());
     }
 
     /** The table gets its name only after the commands have run, so nobody sees it half made. */
