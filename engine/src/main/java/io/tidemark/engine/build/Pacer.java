@@ -15,6 +15,9 @@ final class Pacer {
         void taskEnded();
     }
 
+    /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
+    static final double MERGE_COST = 0.05;
+
     private final Term term;
     private final long indexId;
     private double owedRows;
@@ -26,6 +29,7 @@ final class Pacer {
     Pacer(Term term, long indexId) {
         this.term = term;
         this.indexId = indexId;
+        this.owedRows = term.backfills().rowsAhead(indexId);
         this.paidNanos = term.scheduler().nanoTime();
         this.escapedNanos = paidNanos;
     }
@@ -37,11 +41,31 @@ final class Pacer {
     /** Returns when the time for these rows has passed. */
     Payment pay(Job job, double rows) {
         for (Duration wait = settle(rows); wait.isPositive(); wait = settle(0)) {
-            term.awaitCondition(wait, () -> job.failed() || rowsPerSecond() != paidRate);
-            job.check();
+            await(job, wait);
         }
         long rateThen = paidRate;
         return () -> failIfLimitIsEscaped(job, rows, rateThen);
+    }
+
+    /** For work that has a deadline of its own. The build's later work waits for what is unpaid by then. */
+    void payBy(long deadlineNanos, Job job, double rows) {
+        for (Duration wait = settle(rows); wait.isPositive(); wait = settle(0)) {
+            long leftNanos = deadlineNanos - term.scheduler().nanoTime();
+            if (leftNanos <= 0) {
+                defer();
+                return;
+            }
+            await(job, Duration.ofNanos(Math.min(wait.toNanos(), leftNanos)));
+        }
+    }
+
+    private void await(Job job, Duration wait) {
+        term.awaitCondition(wait, () -> job.failed() || rowsPerSecond() != paidRate);
+        job.check();
+    }
+
+    private synchronized void defer() {
+        term.backfills().setRowsAhead(indexId, owedRows);
     }
 
     /**
@@ -67,7 +91,9 @@ final class Pacer {
     private synchronized Duration settle(double moreRows) {
         long rate = rowsPerSecond();
         long now = term.scheduler().nanoTime();
-        owedRows = rate == 0 ? 0 : Math.max(0, owedRows - rate * ((now - paidNanos) / 1e9)) + moreRows;
+        double paidRows = rate * ((now - paidNanos) / 1e9);
+        owedRows = rate == 0 ? 0 : Math.max(0, owedRows - paidRows) + moreRows;
+        term.backfills().setRowsAhead(indexId, rate == 0 ? 0 : term.backfills().rowsAhead(indexId) - paidRows);
         paidNanos = now;
         paidRate = rate;
         return owedRows == 0 ? Duration.ZERO : Duration.ofNanos((long) Math.ceil(owedRows / rate * 1e9));

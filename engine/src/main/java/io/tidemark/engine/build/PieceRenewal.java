@@ -24,15 +24,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Makes a backfill's pieces again. Each stays recorded until its successor is stored, and that counts the same rows, so the
+ * Makes a backfill's pieces again, at its rate limit. Each stays recorded until its successor is stored, and that counts the same rows, so the
  * build's progress never goes back. No other job of the build may be running.
  */
-public record PieceRenewal(Term term, Job job, IndexSpec index) {
+public final class PieceRenewal {
+    /** A limit may be so low that the build is as good as paused, and that must not keep an erased value. */
+    private static final Duration LONGEST_WAIT_OF_ERASURE = Duration.ofSeconds(10);
+
+    private final Term term;
+    private final Job job;
+    private final IndexSpec index;
+    private final Pacer pacer;
+    private final long erasureDueNanos;
+
+    public PieceRenewal(Term term, Job job, IndexSpec index) {
+        this.term = term;
+        this.job = job;
+        this.index = index;
+        this.pacer = new Pacer(term, index.id());
+        this.erasureDueNanos = term.scheduler().nanoTime() + LONGEST_WAIT_OF_ERASURE.toNanos();
+    }
 
     /** A file that expired while it was sorted in steps is alone in its piece. Behind others, a dropped file only counts rows. */
     public static boolean hasExpiredEntries(TableState state, Segment.Piece piece) {
@@ -44,7 +61,7 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
 
     /** The merged ranges stay, unless the piece has lost a file and so numbers its rows differently. */
     void sortAgain(Segment segment, Segment.Piece piece) {
-        Segment.Piece renewed = successor(piece, sorted(piece));
+        Segment.Piece renewed = successor(piece, sorted(piece, rows -> pacer.pay(job, rows)));
         if (!piece.partial()
                 && Arrays.equals(piece.run().fileIds(), renewed.run().fileIds())) {
             term.record(new PieceReplaced(index.id(), segment.fromId(), renewed));
@@ -81,6 +98,7 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
     }
 
     private CompletableFuture<Run> filtered(Run run, TaskGroup group) {
+        payForErasure(Pacer.MERGE_COST * run.rows());
         RangeMerge whole = MergePlan.ranges(List.of(run), List.of()).getFirst();
         return IndexTasks.merge(job, group, index, whole, List.of(), List.of())
                 .thenApply(shards -> Run.merged(List.of(run), shards));
@@ -90,29 +108,37 @@ public record PieceRenewal(Term term, Job job, IndexSpec index) {
         try {
             return job.await(filtered);
         } catch (DamagedObjectException _) {
-            return sorted(piece);
+            return sorted(piece, this::payForErasure);
         }
     }
 
-    private Run sorted(Segment.Piece piece) {
-        List<DataFile> files =
-                term.state().retainedFiles(piece.fromId(), piece.toId()).toList();
+    private void payForErasure(double rows) {
+        pacer.payBy(erasureDueNanos, job, rows);
+    }
+
+    private List<DataFile> filesOf(Segment.Piece piece) {
+        return term.state().retainedFiles(piece.fromId(), piece.toId()).toList();
+    }
+
+    private Run sorted(Segment.Piece piece, DoubleConsumer pay) {
+        List<DataFile> files = filesOf(piece);
         TaskGroup group = new TaskGroup(Lane.BUILD);
         if (files.size() != 1) {
-            return job.await(IndexTasks.index(job, group, index, files, IndexFiles.Purpose.PIECE));
+            pay.accept(files.stream().mapToDouble(DataFile::rows).sum());
+            // Some may have expired during that wait.
+            return job.await(IndexTasks.index(job, group, index, filesOf(piece), IndexFiles.Purpose.PIECE));
         }
         DataFile file = files.getFirst();
         int rows = piece.partial() ? (int) piece.run().rows() : file.rows();
         long step = term.settings().taskRows();
         List<CompletableFuture<Shards>> steps = LongStream.iterate(0, from -> from < rows, from -> from + step)
-                .mapToObj(from -> new IndexRows(
-                        index,
-                        file.source(),
-                        (int) from,
-                        (int) Math.min(rows, from + step),
-                        job.output(),
-                        IndexTasks.byField(job)))
-                .map(task -> job.run(task, group))
+                .mapToObj(from -> {
+                    int to = (int) Math.min(rows, from + step);
+                    pay.accept(to - (int) from);
+                    return job.run(
+                            new IndexRows(index, file.source(), (int) from, to, job.output(), IndexTasks.byField(job)),
+                            group);
+                })
                 .toList();
         return new Run(
                 new long[] {file.id()},

@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Has workers merge the ranges of a sorted segment that the timeline has not recorded yet. */
 record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment segment) {
-    /** Merging reads a few bytes a row and no data file, so the rate limit charges it less. */
-    private static final double MERGE_COST = 0.05;
     /** Every merge makes a request for each clipping task, and all of them wait for the slowest. */
     private static final int LEAST_CLIPPING_TASKS = 32;
 
@@ -88,7 +86,7 @@ record SegmentMerge(Term term, Job job, IndexSpec index, Pacer pacer, Segment se
             CompletableFuture<List<Shard>> result = Objects.requireNonNull(merged.get(wanted.get(place)));
             if (!result.isDone()) {
                 Pacer.Payment payment =
-                        pacer.pay(job, MERGE_COST * rows / (cuts.points().size() + 1));
+                        pacer.pay(job, Pacer.MERGE_COST * rows / (cuts.points().size() + 1));
                 tasks.start(place, group, result).whenComplete((shards, failure) -> {
                     var unused = failure == null ? result.complete(shards) : result.completeExceptionally(failure);
                     if (failure == null) {

@@ -1,8 +1,10 @@
 package io.tidemark.engine.job;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Backfills {
     private final Set<Job> open = new LinkedHashSet<>();
     private final Set<Long> halted = new HashSet<>();
+    private final Map<Long, Double> rowsAhead = new HashMap<>();
 
     private volatile @Nullable Runnable sequel;
     private CompletableFuture<?> lastSequel = CompletableFuture.completedFuture(true);
@@ -44,6 +47,15 @@ public final class Backfills {
             resume(indexId);
             term.changes().raise();
         }
+    }
+
+    /** How far erasure has taken a build past its rate limit. That outlasts the build's attempts. */
+    public synchronized double rowsAhead(long indexId) {
+        return rowsAhead.getOrDefault(indexId, 0.0);
+    }
+
+    public synchronized void setRowsAhead(long indexId, double rows) {
+        rowsAhead.compute(indexId, (_, _) -> rows > 0 ? rows : null);
     }
 
     /** Returns false while the job's build is halted. */

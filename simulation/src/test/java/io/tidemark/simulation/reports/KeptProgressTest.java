@@ -80,6 +80,64 @@ class KeptProgressTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostPieceIsSortedAgainWithinTheRateLimit(boolean ofSmallFiles) {
+        Story.tell(1, Story.TAGGED, SHORT, settings(false), story -> {
+            IntStream.range(0, ofSmallFiles ? FILES : 1)
+                    .forEach(file -> story.write(ofSmallFiles ? rows(20 * file, 20 * file + 20) : rows(0, 20 * FILES)));
+            long index = story.client.plan("tag", List.of("tag"), Layout.SORTED, 200);
+            story.await("most pieces", () -> story.state().index("tag").rowsDone() >= 15 * FILES);
+            story.client.execute(new LimitIndex(index, 1));
+            loseTheFirstPiece(story);
+            story.client.process().sleep(Duration.ofSeconds(1));
+            while (segments(story).anyMatch(segment -> segment.cuts() == null)) {
+                story.client.process().sleep(Duration.ofSeconds(1));
+            }
+            Segment.Piece lost = firstPiece(story);
+
+            story.client.process().sleep(Duration.ofSeconds(lost.run().rows() - 2));
+            assertThat(segments(story)
+                            .map(segment -> segment.pieces().firstEntry().getValue()))
+                    .containsExactly(lost);
+
+            story.client.execute(new LimitIndex(index, 0));
+            story.awaitIndexes();
+            assertEveryRowIsFound(story);
+        });
+    }
+
+    /** At one row a second, a piece of 100 rows is filtered in 5 s, and one of 400 takes longer than erasure waits. */
+    @ParameterizedTest
+    @CsvSource({"100, 4, 0", "400, 10, 9"})
+    void aPurgeKeepsToTheRateLimitOrHasTheBuildMakeUpForIt(int pieceRows, int secondsOfPurge, int secondsOfRest) {
+        Story.tell(1, Story.TAGGED, SHORT, settings(false).with(Map.of("task_rows", "65536")), story -> {
+            story.write(rows(0, 2));
+            story.write(rows(2, pieceRows));
+            IntStream.range(1, 8).forEach(piece -> story.write(rows(piece * pieceRows, (piece + 1) * pieceRows)));
+            long index = story.client.plan("tag", List.of("tag"), Layout.SORTED, 5L * pieceRows / 2);
+            story.await("a piece", () -> story.state().index("tag").rowsDone() > 0);
+            story.client.execute(new LimitIndex(index, 1));
+            expireTheFirstFile(story);
+            long startNanos = story.client.process().nanoTime();
+
+            story.cleanAll();
+
+            assertThat(story.client.process().since(startNanos).toSeconds())
+                    .isBetween((long) secondsOfPurge, secondsOfPurge + 3L);
+            assertThat(RunUpkeep.hasExpiredEntries(story.state(), story.state().index("tag")))
+                    .isFalse();
+            long done = story.state().index("tag").rowsDone();
+            long purgedNanos = story.client.process().nanoTime();
+            story.await("more rows", () -> story.state().index("tag").rowsDone() > done);
+            assertThat(story.client.process().since(purgedNanos).toSeconds())
+                    .isGreaterThanOrEqualTo(story.state().index("tag").rowsDone() - done + secondsOfRest);
+            story.client.execute(new LimitIndex(index, 0));
+            story.awaitIndexes();
+            assertEveryRowIsFound(story);
+        });
+    }
+
     private static Settings settings(boolean large) {
         return Settings.DEFAULT
                 .with(Map.of("task_rows", "512", "upkeep_millis", "86400000", "file_rows", "1"))
