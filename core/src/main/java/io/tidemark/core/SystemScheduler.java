@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -30,24 +31,34 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     private final AtomicInteger threadCount = new AtomicInteger();
     private final ExecutorService threads;
     private final boolean prepares;
+    private final BooleanSupplier allIsUrgent;
     private final ThreadLocal<Boolean> isUrgent = ThreadLocal.withInitial(() -> false);
     private final ExecutorService urgentThreads = pool(() -> isUrgent.set(true));
 
     public SystemScheduler() {
-        this(() -> {}, false);
+        this(() -> {}, false, () -> false);
     }
 
-    /** @param prepareThread runs first on each new thread, but for those of {@link #startUrgently} */
     public SystemScheduler(Runnable prepareThread) {
+        this(prepareThread, () -> false);
+    }
+
+    /**
+     * @param prepareThread runs first on each new thread, but for those of {@link #startUrgently}
+     * @param allIsUrgent while it holds, all work starts on those threads
+     */
+    public SystemScheduler(Runnable prepareThread, BooleanSupplier allIsUrgent) {
         this(
                 () -> {
                     IS_PREPARED.set(true);
                     prepareThread.run();
                 },
-                true);
+                true,
+                allIsUrgent);
     }
 
-    private SystemScheduler(Runnable prepareThread, boolean prepares) {
+    private SystemScheduler(Runnable prepareThread, boolean prepares, BooleanSupplier allIsUrgent) {
+        this.allIsUrgent = allIsUrgent;
         this.threads = pool(prepareThread);
         this.prepares = prepares;
         timer.prestartCoreThread();
@@ -103,12 +114,16 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public <T> CompletableFuture<T> fork(Supplier<T> work) {
-        return fork(work, isUrgent.get() ? urgentThreads : threads);
+        return fork(work, usualPool());
     }
 
     @Override
     public CompletableFuture<?> start(Runnable work) {
-        return start(work, isUrgent.get() ? urgentThreads : threads);
+        return start(work, usualPool());
+    }
+
+    private ExecutorService usualPool() {
+        return isUrgent.get() || allIsUrgent.getAsBoolean() ? urgentThreads : threads;
     }
 
     @Override

@@ -1,15 +1,17 @@
 package io.tidemark.node;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Lowers the priority of single threads, which only Linux can do. A worker's heartbeats keep theirs. */
 final class LowPriority {
@@ -26,20 +28,28 @@ final class LowPriority {
         lower(CALLING_THREAD);
     }
 
-    /** Before the program has made any thread, the others are the runtime's: its collector and its compilers, and those make the later ones. */
-    static void forOtherThreads() {
-        if (SETPRIORITY == null) {
-            return;
+    /** Nothing waits for the optimizing compiler. The collector keeps its priority, since it stops the heartbeats too. */
+    static void forTheCompiler() {
+        ofEachThread("comm").forEach((thread, name) -> {
+            if (name.startsWith("C2 Compiler")) {
+                lower(thread);
+            }
+        });
+    }
+
+    /** One of the files that Linux has for each thread of this process, by the thread's id. Empty on other systems. */
+    static Map<Integer, String> ofEachThread(String file) {
+        Map<Integer, String> contents = new HashMap<>();
+        for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+            try {
+                contents.put(
+                        Integer.parseInt(thread.getName()),
+                        Files.readString(thread.toPath().resolve(file), StandardCharsets.ISO_8859_1));
+            } catch (IOException ended) {
+                // The thread has ended, or this kernel keeps no such file.
+            }
         }
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            Path own = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
-            threads.map(Path::getFileName)
-                    .filter(id -> !id.equals(own))
-                    .forEach(id -> lower(Integer.parseInt(id.toString())));
-        } catch (IOException e) {
-            LoggerFactory.getLogger(LowPriority.class)
-                    .warn("The runtime's threads keep their priority: {}", e.toString());
-        }
+        return contents;
     }
 
     private static void lower(int thread) {

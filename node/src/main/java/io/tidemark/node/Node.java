@@ -304,7 +304,8 @@ public final class Node implements AutoCloseable {
                     .allMatch(table -> table.indexes().isEmpty());
         }
         if (options.role.works()) {
-            SystemScheduler forTasks = new SystemScheduler(prepareTaskThread);
+            Starvation starvation = new Starvation(scheduler::nanoTime, Starvation::timesOfThisProcess);
+            SystemScheduler forTasks = new SystemScheduler(prepareTaskThread, starvation::needsRelief);
             stops.push(forTasks::close);
             // A thread passes its priority on to those it starts, so tasks keep off a server's hedged reads and disk
             // cache.

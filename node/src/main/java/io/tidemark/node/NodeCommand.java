@@ -56,7 +56,7 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.setDefaultUncaughtExceptionHandler(NodeCommand::exitOnError);
         boolean besideServers = Boolean.getBoolean(BESIDE_SERVERS_PROPERTY);
         if (besideServers) {
-            LowPriority.forOtherThreads();
+            LowPriority.forTheCompiler();
         }
         if (options.role.serves()) {
             HeapLead.start();

@@ -113,7 +113,8 @@ class LocalClusterTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void aWorkerLowersItsRuntimesThreadsAndKeepsItsOwnPriorityForUrgentUpkeep(@TempDir Path folder) throws IOException {
+    void aWorkerLowersItsCompilerAndKeepsItsOwnPriorityForUrgentUpkeepAndCollections(@TempDir Path folder)
+            throws IOException {
         LocalCluster cluster = LocalCluster.up(ClusterOptions.builder(folder.resolve("cluster"))
                 .servers(1)
                 .workers(1)
@@ -130,7 +131,9 @@ class LocalClusterTest {
             assertThat(niceness(worker, "tidemark-timer"))
                     .filteredOn(nice -> nice == own)
                     .hasSizeGreaterThanOrEqualTo(2);
-            assertThat(niceness(worker, "VM Thread")).containsOnly(Math.max(own, 10));
+            assertThat(niceness(worker, "C2 CompilerThre")).contains(Math.max(own, 10));
+            assertThat(niceness(worker, "VM Thread")).containsOnly(own);
+            assertThat(niceness(worker, "GC Thread#0")).containsOnly(own);
         } finally {
             cluster.down();
         }

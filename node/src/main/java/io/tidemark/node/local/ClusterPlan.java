@@ -112,7 +112,8 @@ final class ClusterPlan {
         return worker
                 ? List.of(
                         "-XX:+UseParallelGC",
-                        "-XX:ParallelGCThreads=" + share.cores(),
+                        // They run at normal priority and stand still for no write, so they leave a core free.
+                        "-XX:ParallelGCThreads=" + Math.max(1, share.cores() - 1),
                         // Otherwise the loading of classes causes full collections, one of them in the first build.
                         "-XX:MetaspaceSize=128m",
                         "-Xms" + share.heapMib() / 2 + "m",

@@ -1,0 +1,13 @@
+# A worker starved on a busy machine
+
+**Found by** reading, and `ManyDeletesTest` had opted out of the low priority. Beside six busy loops on the worker's one core, a build of 3 million rows was still at 0% after 78 s.
+
+**Cause.** At nice 10 a thread gets a tenth of another's share. That held for the collector too, which stops the heartbeats. One pause took 4.2 s, and a server takes a worker's tasks away after 4 s of silence.
+
+**Fix.** Of the runtime's threads only the optimizing compiler is lowered. The collector has one thread fewer, so that it leaves a core to the server.
+`Starvation` reads the kernel's times for the worker's threads. If they got under a quarter of a core while waiting for one, new tasks and their forks start at normal priority for 30 s.
+A thread cannot raise its own priority, so a task that has begun ends at the low one.
+
+**Cost.** On such a machine builds compete with servers as equals, though they still stand still for writes. Collections take longer with a thread fewer.
+
+**Tests.** `StarvationTest`, `LocalClusterTest`, which reads the real priorities, and `ManyDeletesTest` with no opt-out.
