@@ -118,6 +118,8 @@ public final class LimitedStore extends ForwardingStore {
         }
 
         private Runnable takePlace() {
+            // Other lanes go on while builds rest, and can use the place meanwhile.
+            scheduler.giveWay();
             return scheduler.await(limit.askForPlace(lane, urgent.getAsBoolean()));
         }
     }

@@ -18,7 +18,11 @@ public final class WritesInFlight {
 
     private static final long FLOW_NANOS = Duration.ofSeconds(2).toNanos();
     private static final double RATE_MEMORY_SECONDS = 10;
-    private static final double MOST_SHARE_OF_TIME = 0.5;
+    private static final double MOST_SHARE_OF_TIME = 0.9;
+    /** Such writes mostly wait for a distant store, so they gain little from free cores. */
+    private static final double MOST_SHARE_FOR_OVERDUE_WRITES = 0.5;
+
+    private static final int COMMITS_REMEMBERED = 16;
 
     private final Scheduler scheduler;
     private final Signal changes = new Signal();
@@ -27,6 +31,7 @@ public final class WritesInFlight {
     private long lastCommitNanos;
     private long commitBeforeNanos;
     private double recentCommits;
+    private double shareOverdue = 1;
 
     public WritesInFlight(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -72,6 +77,7 @@ public final class WritesInFlight {
             lastCommitNanos = scheduler.nanoTime();
             double seconds = (lastCommitNanos - commitBeforeNanos) / 1e9;
             recentCommits = 1 + recentCommits * Math.exp(-seconds / RATE_MEMORY_SECONDS);
+            shareOverdue += ((isOverdue(took) ? 1 : 0) - shareOverdue) / COMMITS_REMEMBERED;
         }
         end(took);
     }
@@ -87,7 +93,8 @@ public final class WritesInFlight {
     public synchronized Duration standstill() {
         long now = scheduler.nanoTime();
         forgetOverdue(now);
-        return deadlines.isEmpty() || inFlight.value(now) > MOST_SHARE_OF_TIME
+        double mostShare = shareOverdue > 0.5 ? MOST_SHARE_FOR_OVERDUE_WRITES : MOST_SHARE_OF_TIME;
+        return deadlines.isEmpty() || inFlight.value(now) > mostShare
                 ? Duration.ZERO
                 : Duration.ofNanos(deadlines.getLast() - now);
     }
@@ -99,7 +106,11 @@ public final class WritesInFlight {
 
     /** One that was overdue is forgotten already. Ending another in its place would show gaps where there are none. */
     private void end(Duration took) {
-        replace(took.compareTo(LONGEST_WAIT) < 0 ? 1 : 0, false);
+        replace(isOverdue(took) ? 0 : 1, false);
+    }
+
+    private static boolean isOverdue(Duration took) {
+        return took.compareTo(LONGEST_WAIT) >= 0;
     }
 
     private void replace(int ended, boolean begun) {

@@ -11,23 +11,30 @@ import java.util.random.RandomGenerator;
 
 /** The scheduler of background work. A thread that {@linkplain #giveWay gives way} waits while a write is in flight. */
 public final class YieldingScheduler implements Scheduler {
-    /** A server stops its workers for at most half of the time, but the stops of several servers add up. */
-    private static final double MOST_SHARE_OF_TIME = 0.75;
-
     private static final double LEAST_SHARE_TO_EXPECT_MORE = 0.01;
     private static final long OFFER_GAP_NANOS = Duration.ofMillis(1).toNanos() / 4;
+
+    private static final Duration REST = Duration.ofMillis(500);
+    private static final Duration LEAST_BETWEEN_RESTS = Duration.ofMillis(300);
+    /** A stop shields a write better, so rests must not use up the time for stops. */
+    private static final double MOST_SHARE_TO_REST = 0.7;
 
     private record Stop(long untilNanos, CompletableFuture<Boolean> lifted) {}
 
     private final Scheduler inner;
+    private final double mostShareOfTime;
     private final Map<String, Stop> stops = new ConcurrentSkipListMap<>();
     private final BusyShare stopped;
     private final ThreadLocal<long[]> offeredNanos = ThreadLocal.withInitial(() -> new long[] {nanoTime()});
     private volatile boolean expectsStops;
+    private long restDueNanos;
 
-    public YieldingScheduler(Scheduler inner) {
+    /** @param mostShareOfTime for standing still, however many writes and servers ask for it */
+    public YieldingScheduler(Scheduler inner, double mostShareOfTime) {
         this.inner = inner;
+        this.mostShareOfTime = mostShareOfTime;
         this.stopped = new BusyShare(inner.nanoTime());
+        this.restDueNanos = inner.nanoTime();
     }
 
     @Override
@@ -38,7 +45,7 @@ public final class YieldingScheduler implements Scheduler {
     /** Replaces that server's last word. A stop ends by itself, so a lost message costs little. */
     public synchronized void set(String server, Duration length) {
         long now = nanoTime();
-        Stop replaced = length.isPositive() && stopped.value(now) <= MOST_SHARE_OF_TIME
+        Stop replaced = length.isPositive() && stopped.value(now) <= mostShareOfTime
                 ? stops.put(server, new Stop(now + length.toNanos(), new CompletableFuture<>()))
                 : stops.remove(server);
         long leftNanos = stops.values().stream()
@@ -49,6 +56,15 @@ public final class YieldingScheduler implements Scheduler {
         expectsStops = stopped.value(now) > LEAST_SHARE_TO_EXPECT_MORE;
         if (replaced != null) {
             replaced.lifted().complete(true);
+        }
+    }
+
+    /** No stop recalls an upload or a collection, and some writers give no notice. Rests let fewer writes meet those. */
+    public synchronized void restIfDue() {
+        long now = nanoTime();
+        if (now - restDueNanos >= 0 && stopped.value(now) <= MOST_SHARE_TO_REST) {
+            restDueNanos = now + REST.plus(LEAST_BETWEEN_RESTS).toNanos();
+            set("a rest", REST);
         }
     }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class YieldingSchedulerTest {
     private final SteppingClock clock = new SteppingClock();
-    private final YieldingScheduler standstill = new YieldingScheduler(clock);
+    private final YieldingScheduler standstill = new YieldingScheduler(clock, 0.75);
 
     @Test
     void aStopEndsByItself() {
@@ -81,6 +81,17 @@ class YieldingSchedulerTest {
         clock.coreOffers = 0;
         work(100);
         assertThat(clock.coreOffers).isZero();
+    }
+
+    @Test
+    void restsTakeOverHalfOfTheTimeAndLeaveAThird() {
+        int worked = 0;
+        for (; clock.seconds() < 60; worked++) {
+            standstill.restIfDue();
+            standstill.giveWay();
+            clock.sleep(Duration.ofMillis(100));
+        }
+        assertThat(worked).isBetween(200, 300);
     }
 
     private void work(int tenthsOfAMillisecond) {

@@ -21,8 +21,14 @@ final class Lanes {
     private static final long BEHIND_MEMORY_NANOS =
             TaskBoard.POLL_WAIT.multipliedBy(3).dividedBy(2).toNanos();
 
+    /** Of the time. Upkeep grows with the writes and must keep up with them, while a build only has to end. */
+    private static final double MOST_STANDSTILL_OF_UPKEEP = 0.5;
+
+    private static final double MOST_STANDSTILL_OF_BUILDS = 0.85;
+
     private final Scheduler forTasks;
     private final YieldingScheduler standstill;
+    private final YieldingScheduler standstillOfBuilds;
     private final WorkerLimits limits;
     private final NodeContext quick;
     private final NodeContext read;
@@ -32,7 +38,8 @@ final class Lanes {
 
     Lanes(NodeContext node, int slots, Scheduler forTasks, UnaryOperator<ObjectStore> cached) {
         this.forTasks = forTasks;
-        standstill = new YieldingScheduler(forTasks);
+        standstill = new YieldingScheduler(forTasks, MOST_STANDSTILL_OF_UPKEEP);
+        standstillOfBuilds = new YieldingScheduler(forTasks, MOST_STANDSTILL_OF_BUILDS);
         limits = new WorkerLimits(node.scheduler(), node.store(), slots);
         behindUntilNanos = standstill.nanoTime();
         quick = node.with(
@@ -40,8 +47,8 @@ final class Lanes {
         read = node.with(
                 node.scheduler(),
                 cached.apply(new LimitedStore(node.store(), node.scheduler(), limits, Lane.READ, () -> true)));
-        upkeep = inSlots(node, Lane.UPKEEP, this::upkeepIsBehind);
-        build = inSlots(node, Lane.BUILD, () -> false);
+        upkeep = inSlots(node, standstill, Lane.UPKEEP, this::upkeepIsBehind);
+        build = inSlots(node, standstillOfBuilds, Lane.BUILD, () -> false);
         Gauge.builder("tidemark.store.limit", limits::least).register(node.metrics());
     }
 
@@ -55,6 +62,10 @@ final class Lanes {
     void heed(String server, boolean besideServer, Message.Assignments reply) {
         if (besideServer) {
             standstill.set(server, Duration.ofNanos(reply.standstillNanos()));
+            standstillOfBuilds.set(server, Duration.ofNanos(reply.standstillNanos()));
+            if (reply.standstillNanos() > 0 && reply.commitsPerSecond() > 0) {
+                standstillOfBuilds.restIfDue();
+            }
         }
         if (reply.rooms() != null) {
             limits.heed(server, reply.rooms());
@@ -75,10 +86,9 @@ final class Lanes {
         };
     }
 
-    private NodeContext inSlots(NodeContext node, Lane lane, BooleanSupplier urgent) {
+    private NodeContext inSlots(NodeContext node, Scheduler yielding, Lane lane, BooleanSupplier urgent) {
         return node.with(
-                standstill,
-                new PacedStore(new LimitedStore(node.store(), standstill, limits, lane, urgent), standstill));
+                yielding, new PacedStore(new LimitedStore(node.store(), yielding, limits, lane, urgent), yielding));
     }
 
     private boolean upkeepIsBehind() {

@@ -27,6 +27,20 @@ class WritesInFlightTest {
     }
 
     @Test
+    void quickWritesKeepTheirShieldWhenTheyFillMostOfTheTime() {
+        for (int i = 0; i < 200; i++) {
+            writes.partBegins();
+            assertThat(writes.standstill()).isPositive();
+            clock.pass(Duration.ofMillis(20));
+            writes.commitBegins(1);
+            clock.pass(Duration.ofMillis(15));
+            writes.commitEnds(Duration.ofMillis(15));
+            assertThat(writes.standstill()).isZero();
+            clock.pass(Duration.ofMillis(15));
+        }
+    }
+
+    @Test
     void tasksWaitForTheChecksBeforeACommitAndNoLongerThanThatCommit() {
         writes.during(() -> {
             assertThat(writes.standstill()).isPositive();
