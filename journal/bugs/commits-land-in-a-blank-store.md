@@ -14,6 +14,7 @@ The same run lost 13 commits with the log store swapped, and 11 with a cluster's
 - A test of this fix (`b2/01`) got an empty list of tables, and 404 for existing ones. So every bucket now has that doubt about the names in the catalog, and about files.
 
 **Left.** A commit's looks run beside its other requests, to keep its two round trips. A swap that falls in the milliseconds between them still passes. A store that restarts with a blank disk takes longer than that.
+One more look after the put would not do, since the right bucket may be back by then. It takes three requests in turn: the put, a look for the claim, and a look for the slot. Only a second swap to the same empty bucket could pass those. That would give a commit four round trips, and has not been built.
 
 **Cost.** On S3, one more `HEAD` for each slot and for each reading of the log, with no more round trips. Each of the other writes takes one or two more in turn, those of a build's workers too. A commit with parts in a main store beside a log store takes one more. A name that does not exist takes two more for each look. Folders pay nothing.
 

@@ -12,4 +12,6 @@ Outside tests of our own caveats left these cases after [the fixes of the panel]
 
 In the first two, all that the node can read without a request is the same: its memory, its clocks and its peers'. So a fix exists only at the price of a request for every read, which would end `max_lag_ms` and the panel. The fourth has a fix at the price of the time of a failover with no panel. We have tried neither.
 
+So the first, second and last are conflicts between promises, whatever a request costs. The node's inputs are equal in a case and its twin, so it acts alike in both. If it answers, it is wrong in the case. If it asks first, it breaks the twin's promise: `max_lag_ms` and known instants are answered while the source or the store is away, and a healthy cluster's cached lookup makes no request. The second could be ended by giving up that budget, and the fourth has no such proof.
+
 In the last, the rows are the true ones of that instant, since no later table of the name has it.

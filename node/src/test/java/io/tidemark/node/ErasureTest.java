@@ -227,6 +227,58 @@ class ErasureTest {
     }
 
     @Test
+    void soIsOneThatWasJoinedBelowLevel5AndAnImportNoticesItsRewrite() throws IOException {
+        Api server = cluster.start("both", "--feature-level", "4");
+        Path original = parquet(server, cluster.lake().resolve("a.parquet"), "1,a\n2,b\n");
+        Api table = server.createTable("events", "", "id long", "name string");
+        table.write("id,name\n0,z\n");
+        table.post("/commits", "{'request_id': 'a', 'files': ['" + original.toUri() + "']}")
+                .ok();
+        table.post("/compact", "{}").ok();
+        purge(table).ok();
+
+        table.post("/deletes", "{'request_id': 'd', 'column': 'id', 'equals': 1}")
+                .ok();
+
+        assertThat(reasons(purge(table))).containsExactly("released");
+        String newFiles = "/v1/files?new_to=events&place=" + cluster.lake().toUri();
+        assertThat(server.get(newFiles).ok().get("files")).isEmpty();
+        Files.setLastModifiedTime(
+                Files.writeString(original, "other rows"), FileTime.fromMillis(System.currentTimeMillis() + 1000));
+        assertThat(server.get(newFiles).invalid()).contains("a.parquet", "rewritten");
+    }
+
+    @Test
+    void aWaiverCoversOnlyTheListsThatWereLostBeforeIt() throws IOException {
+        Api server = cluster.start("both");
+        Api table = server.createTable("people", "'key': ['id']", "id long", "name string");
+        for (int id = 1; id <= 3; id++) {
+            Path file = parquet(server, cluster.lake().resolve(id + ".parquet"), id + ",a\n");
+            table.post("/commits", "{'request_id': 'c" + id + "', 'files': ['" + file.toUri() + "']}")
+                    .ok();
+            table.erase("id\n" + id + "\n");
+            purge(table).ok();
+            Files.delete(file);
+        }
+        List<Path> lists =
+                cluster.objects("tables/[^/]+/released/.*").stream().sorted().toList();
+        List<Path> witnesses =
+                cluster.objects("witness/@released/.*").stream().sorted().toList();
+
+        for (List<Integer> lost : List.of(List.of(2, 3), List.of(1))) {
+            for (int number : lost) {
+                Files.delete(lists.get(number - 1));
+                Files.delete(witnesses.get(number - 1));
+            }
+            List<String> waivers =
+                    table.get("/unerased?only=imported").ok().get("left").findValuesAsText("location");
+            assertThat(waivers).hasSize(1);
+            Files.createFile(Path.of(URI.create(waivers.getFirst())));
+            assertThat(reasons(table.get("/unerased?only=imported"))).isEmpty();
+        }
+    }
+
+    @Test
     void valuesInPathsThatNoColumnTakes() throws IOException {
         Api server = cluster.start("both");
         Path original = parquet(server, cluster.lake().resolve("name=erased-customer/a.parquet"), "1,a\n2,b\n");

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -251,6 +252,11 @@ public final class ClusterStore implements ObjectStore {
     @Override
     public Optional<ObjectEnd> readEnd(String location, int bytes) {
         return reading(location, () -> used(location).readEnd(location, bytes));
+    }
+
+    @Override
+    public Optional<Instant> modifiedAt(String location) {
+        return reading(location, () -> used(location).modifiedAt(location));
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -184,6 +185,13 @@ public final class FolderStore implements ObjectStore {
                 }
             }
         };
+    }
+
+    @Override
+    public Optional<Instant> modifiedAt(String location) {
+        Path path = readable(location);
+        return call(
+                READ, location, () -> FileStatus.of(path).map(found -> Instant.EPOCH.plusNanos(found.modifiedNanos())));
     }
 
     @Override

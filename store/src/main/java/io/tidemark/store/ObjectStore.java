@@ -5,6 +5,7 @@ import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
@@ -143,6 +144,11 @@ public interface ObjectStore extends AutoCloseable {
     /** Differs between an object and a copy that was put in its place, but not with its owner or mode. Empty if it is absent. */
     default Optional<String> arrivalOf(String location) {
         return stat(location).map(ObjectInfo::etag);
+    }
+
+    /** When an object was last written, by its store's clock. Empty if it is absent, or the store keeps no times. */
+    default Optional<Instant> modifiedAt(String location) {
+        return Optional.empty();
     }
 
     /** Absent objects are ignored. */

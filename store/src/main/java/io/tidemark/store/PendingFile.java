@@ -126,12 +126,15 @@ final class PendingFile implements AutoCloseable {
     }
 
     private static Path hiddenName(Path sibling) {
-        String name = sibling.getFileName().toString();
+        return sibling.resolveSibling(newNameFor(sibling.getFileName().toString()));
+    }
+
+    static String newNameFor(String name) {
         String target = (isNamed(name) ? targetOf(name) : Optional.of(name))
                 .filter(known -> known.getBytes(StandardCharsets.UTF_8).length <= LONGEST_TARGET_BYTES)
                 .map(known -> known + "-")
                 .orElse("");
-        return sibling.resolveSibling(PREFIX + ProcessHandle.current().pid() + "-" + target
-                + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+        return PREFIX + ProcessHandle.current().pid() + "-" + target
+                + Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 }

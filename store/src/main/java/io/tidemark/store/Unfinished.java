@@ -14,6 +14,12 @@ public record Unfinished(
         @Nullable String target,
         long sinceMillis,
         @Nullable String obstacle) {
+    /** A hidden key that stands for one write of the object. */
+    public static String newMarkOf(String key) {
+        String name = Locations.nameOf(key);
+        return key.substring(0, key.length() - name.length()) + PendingFile.newNameFor(name);
+    }
+
     /** For a key that {@link Locations#isHidden}. */
     public static Unfinished hidden(String uri, String key, long sinceMillis) {
         String name = Locations.nameOf(key);

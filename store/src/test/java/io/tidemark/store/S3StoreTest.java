@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.minio.MinioServer;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -110,6 +113,40 @@ class S3StoreTest extends StoreContract {
         assertThat(store.discardUnfinished(List.of("tables/"), write -> false))
                 .map(Unfinished::target)
                 .containsExactlyInAnyOrder("tables/t/work/running", "tables/other/work/dead");
+    }
+
+    @Test
+    void alsoThoseThatMinioHasForgottenInARestart(@TempDir Path disk) throws IOException {
+        List<String> folders = List.of("tables/t/");
+        byte[] twoParts = new byte[17 << 20];
+        try (MinioServer first = MinioServer.start(disk);
+                ObjectStore bucket = Stores.openPlain(first.createBucket("restarted"))) {
+            bucket.upload("tables/t/work/dead")
+                    .send(twoParts, 0, twoParts.length)
+                    .join();
+        }
+
+        try (MinioServer next = MinioServer.start(disk);
+                ObjectStore bucket = Stores.openPlain(URI.create("s3://restarted?endpoint=" + next.endpoint()))) {
+            assertThat(bucket.discardUnfinished(folders, write -> false))
+                    .map(Unfinished::target)
+                    .containsExactly("tables/t/work/dead");
+            assertThat(partsOn(disk)).isOne();
+            assertThat(bucket.discardUnfinished(folders, write -> true)).isEmpty();
+            assertThat(partsOn(disk)).isZero();
+
+            try (Upload whole = bucket.upload("tables/t/work/whole")) {
+                whole.write(twoParts);
+                whole.finish();
+            }
+            assertThat(bucket.discardUnfinished(folders, write -> false)).isEmpty();
+        }
+    }
+
+    private static long partsOn(Path disk) throws IOException {
+        try (Stream<Path> files = Files.walk(disk.resolve("data/.minio.sys/multipart"))) {
+            return files.filter(file -> file.endsWith("part.1")).count();
+        }
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.tidemark.timeline.state.HeaderNote;
 import io.tidemark.timeline.state.TableState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +54,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
     private static final Pattern FIRST_VALUE = Pattern.compile("/[^/]*(=|%3[Dd])[^/]*/.*", Pattern.DOTALL);
 
     private static final String WAIVED = "waived-";
+    private static final Pattern WAIVER = Pattern.compile(WAIVED + "([0-9]{1,9})(?:-([0-9]{1,9}))?");
     private static final String VEIL = "/tidemark-veiled-";
 
     /**
@@ -81,13 +85,25 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
 
     /** Call it before the record that makes the state forget them. Returns the list's number, for that record. */
     int add(TableState state, List<DataFile> expiring, TableState latest) {
-        boolean listsAll = state.following() == null && state.header().level() >= Cleaned.LISTS_LEVEL;
+        if (expiring.stream().noneMatch(file -> file.source().outsideStore())) {
+            return 0;
+        }
+        boolean listsAll = state.following() == null;
+        boolean notesDeletions = state.header().level() >= Cleaned.LISTS_LEVEL;
+        // Below that level a deletion leaves only its event, so nothing could show later that a file is still whole.
+        long lastDeletion = notesDeletions
+                ? state.history().values().stream()
+                        .filter(event -> event.kind() == Event.Kind.DELETE && event.files() > 0)
+                        .mapToLong(Event::instant)
+                        .max()
+                        .orElse(0)
+                : Long.MAX_VALUE;
         List<Released> files = expiring.stream()
                 .filter(file -> file.source().outsideStore() && (listsAll || mayHoldErasedRows(state, file)))
                 .map(file -> new Released(
                         file.source().location(),
                         file.deadRows(),
-                        mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
+                        lastDeletion > file.removedAt() || mayHoldErasedRows(state, file) ? 0 : file.removedAt()))
                 .toList();
         List<FileVersion> versions = expiring.stream()
                 .filter(file -> file.source().outsideStore()
@@ -95,7 +111,7 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                         && state.header().level() >= FileVersion.FEATURE_LEVEL)
                 .map(file -> FileVersion.of(file.source()))
                 .toList();
-        int number = listsAll && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
+        int number = listsAll && notesDeletions && !files.isEmpty() ? lastNumberIn(latest) + 1 : 0;
         if (!files.isEmpty() || !versions.isEmpty()) {
             String name = String.format(
                     Locale.ROOT,
@@ -115,14 +131,28 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
         return HeaderNote.RELEASED_LISTS.in(state.header()).orElse(0);
     }
 
-    /** If a list is gone with its witness, the object that an operator creates to do without it. */
+    /** If lists are gone with their witnesses, the object that an operator creates to do without the first run of them. */
     Optional<String> missingWaiver(TableState state) {
         BitSet missing = new BitSet();
         missing.set(1, lastNumberIn(state) + 1);
         lists().stream().flatMap(this::storedOrItsSuccessor).forEach(stored -> missing.clear(stored.number()));
-        return Optional.of(witnessFolder(paths) + WAIVED + (missing.length() - 1))
-                .filter(waiver ->
-                        !missing.isEmpty() && node.store().stat(waiver).isEmpty());
+        if (!missing.isEmpty()) {
+            node.store().list(witnessFolder(paths), Integer.MAX_VALUE).stream()
+                    .map(object -> WAIVER.matcher(
+                            object.location().substring(witnessFolder(paths).length())))
+                    .filter(Matcher::matches)
+                    .forEach(waiver -> {
+                        int first = Integer.parseInt(waiver.group(1));
+                        int last = waiver.group(2) == null ? first : Integer.parseInt(waiver.group(2));
+                        missing.clear(first, Math.max(first, last + 1));
+                    });
+        }
+        if (missing.isEmpty()) {
+            return Optional.empty();
+        }
+        int first = missing.nextSetBit(0);
+        int last = missing.nextClearBit(first) - 1;
+        return Optional.of(witnessFolder(paths) + WAIVED + first + (last > first ? "-" + last : ""));
     }
 
     private static boolean hasDeletedAfter(long instant, TableState state) {
@@ -319,6 +349,23 @@ public record ReleasedFiles(Storage node, TablePaths paths) {
                 .find(files.map(Released::location).toList(), denial -> present.add(denial.location()))
                 .keySet());
         return present;
+    }
+
+    /** For those of some files that are listed, a time by the store's clock at which they had left the table. */
+    public Map<String, Instant> timesOfRelease(Set<String> locations) {
+        Map<String, String> wanted = new HashMap<>();
+        locations.forEach(location -> Stream.of(location, veil(location)).forEach(name -> wanted.put(name, location)));
+        Map<String, Instant> times = new HashMap<>();
+        for (String list : lists()) {
+            List<String> found = readOrItsSuccessor(list)
+                    .flatMap(List::stream)
+                    .flatMap(file -> Stream.ofNullable(wanted.get(file.location())))
+                    .toList();
+            if (!found.isEmpty() && node.store().modifiedAt(list).orElse(null) instanceof Instant time) {
+                found.forEach(location -> times.merge(location, time, BinaryOperator.maxBy(Instant::compareTo)));
+            }
+        }
+        return times;
     }
 
     public Stream<FileVersion> versions() {

@@ -18,14 +18,12 @@ final class StaleManifests {
         if (known.snapshots().isEmpty() || !new ReleasedFiles(node, known.paths()).mayHaveHadPathValues(known)) {
             return List.of();
         }
-        List<ObjectInfo> listed = node.store()
-                .list(
-                        known.paths()
-                                .iceberg(known.snapshots()
-                                        .firstEntry()
-                                        .getValue()
-                                        .timeMillis()),
-                        Integer.MAX_VALUE);
+        // A plan of a followed table stores its delete files under the hour in which it was made.
+        String folder = known.following() == null
+                ? known.paths()
+                        .iceberg(known.snapshots().firstEntry().getValue().timeMillis())
+                : known.paths().iceberg();
+        List<ObjectInfo> listed = node.store().list(folder, Integer.MAX_VALUE);
         return node.sources().namingOtherFiles(listed, latest.get(), node.parquet());
     }
 }

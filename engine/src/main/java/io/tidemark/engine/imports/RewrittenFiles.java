@@ -11,12 +11,14 @@ import io.tidemark.format.parquet.identity.Examination.Likeness;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A table takes each path once, so the rows of a file that has replaced a taken one would be passed over in silence. */
 record RewrittenFiles(Storage node, TableState table) {
@@ -49,14 +51,13 @@ record RewrittenFiles(Storage node, TableState table) {
         if (doubted.size() > others.size()) {
             new ReleasedFiles(node, table.paths()).versions().forEach(compare);
         }
-        // An earlier release kept nothing of the files that it forgot. A change from now on will show.
+        List<ObjectInfo> unknown = doubted.values().stream()
+                .filter(file -> !others.containsKey(FileVersion.pathOf(file.location())))
+                .toList();
+        requireUnchangedSinceRelease(unknown);
+        // A change from now on will show, whatever time it bears.
         new ReleasedFiles(node, table.paths())
-                .addVersions(
-                        table,
-                        doubted.values().stream()
-                                .map(FileVersion::asListed)
-                                .filter(version -> !others.containsKey(version.path()))
-                                .toList());
+                .addVersions(table, unknown.stream().map(FileVersion::asListed).toList());
         node.scheduler().map(List.copyOf(others.values()), PARALLEL_READS, then -> {
             ObjectInfo now = Objects.requireNonNull(doubted.get(then.path()));
             Likeness likeness = now.size() == then.size() ? compare(then, now) : Likeness.OTHER;
@@ -64,6 +65,25 @@ record RewrittenFiles(Storage node, TableState table) {
                 throw refusal(now, likeness);
             }
             return then;
+        });
+    }
+
+    /** Below feature level 5, cleanup keeps no version of the files that it forgets. Only their times can speak. */
+    private void requireUnchangedSinceRelease(List<ObjectInfo> files) {
+        if (files.isEmpty()) {
+            return;
+        }
+        Map<String, Instant> released = new ReleasedFiles(node, table.paths())
+                .timesOfRelease(files.stream().map(ObjectInfo::location).collect(Collectors.toSet()));
+        node.scheduler().map(files, PARALLEL_READS, file -> {
+            if (released.get(file.location()) instanceof Instant left
+                    && node.store()
+                            .modifiedAt(file.location())
+                            .filter(left::isBefore)
+                            .isPresent()) {
+                throw refusal(file, Likeness.UNPROVEN);
+            }
+            return file;
         });
     }
 

@@ -9,19 +9,26 @@ import io.tidemark.core.SystemScheduler;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.lookup.MapNames;
+import io.tidemark.engine.source.Sources;
 import io.tidemark.format.parquet.Binding;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.ColumnDefinition;
 import io.tidemark.format.schema.Schemas;
 import io.tidemark.store.MemoryStore;
+import io.tidemark.store.ObjectInfo;
+import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.Committed;
+import io.tidemark.timeline.change.FollowingBegun;
 import io.tidemark.timeline.change.StateMachine;
 import io.tidemark.timeline.change.TableCreated;
 import io.tidemark.timeline.state.Ledger;
 import io.tidemark.timeline.state.Retention;
+import io.tidemark.timeline.state.SourceName;
 import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,6 +88,41 @@ class UnlistedImportsTest {
                 .singleElement()
                 .matches(holder ->
                         holder.uri().endsWith(stray) && holder.advice().startsWith("cleanup"));
+    }
+
+    @Test
+    void aFollowedFilesGuardIsFoundInAnHourAfterTheOldestSnapshots() {
+        TableHeader header = new TableHeader(
+                        "id",
+                        "t",
+                        Schemas.create(List.of(new ColumnDefinition("n", "int", false)), List.of()),
+                        Retention.DEFAULT,
+                        false)
+                .atLevel(FeatureLevel.NEWEST);
+        ParquetSource file = new ParquetSource("file:///lake/p=1/a.parquet", 99, "etag", 9, 0, 9, Binding.BY_FIELD_ID);
+        TableState state = TableState.UNBORN;
+        for (Change change : List.of(
+                new TableCreated(header),
+                new Committed(
+                        new Ledger.Claim("r", List.of(), List.of(file.location())),
+                        List.of(new Part(file, null, Map.of())),
+                        false),
+                new FollowingBegun(new SourceName("lake", "db.t", false), "uuid"))) {
+            state = StateMachine.apply(state, change, 0);
+        }
+        String guard = state.paths().iceberg(Duration.ofHours(2).toMillis()) + "guard.parquet";
+        node.store().put(guard, new byte[1]);
+        Sources callingAllStale = (Sources) Proxy.newProxyInstance(
+                Sources.class.getClassLoader(),
+                new Class<?>[] {Sources.class},
+                (_, _, arguments) -> ((List<?>) arguments[0])
+                        .stream()
+                                .map(listed -> ((ObjectInfo) listed).location())
+                                .toList());
+        TableState followed = state;
+
+        assertThat(StaleManifests.find(node.following(callingAllStale), followed, () -> followed))
+                .containsExactly(guard);
     }
 
     private List<Unerased.Reason> reasons(Retention retention, List<String> filesThatHaveLeft) {

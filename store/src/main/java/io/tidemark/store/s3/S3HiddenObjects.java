@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** Finds the objects that a listing leaves out. They come with a folder store that was copied to a bucket. */
+/** Finds the objects that a listing leaves out. They mark multipart uploads, or come with a folder store that was copied to a bucket. */
 record S3HiddenObjects(S3Client client, S3Address root) {
     /** Returns those that are left. */
     List<Unfinished> discard(String folder, Predicate<Unfinished> doomed) {
@@ -26,6 +26,9 @@ record S3HiddenObjects(S3Client client, S3Address root) {
                         key,
                         object.lastModified().toEpochMilli());
                 if (found.obstacle() == null && doomed.test(found)) {
+                    if (found.target() != null) {
+                        new S3Multiparts(client, root).discardAllOf(found.target());
+                    }
                     client.deleteObject(request -> request.bucket(root.bucket()).key(object.key()));
                 } else {
                     left.add(found);

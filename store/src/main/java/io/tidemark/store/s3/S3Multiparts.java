@@ -28,6 +28,22 @@ record S3Multiparts(S3Client client, S3Address root) {
         });
     }
 
+    /** After a restart, MinIO lists an upload only if it is asked for that very key. {@link #discard} tells of a refusal. */
+    void discardAllOf(String target) {
+        String key = root.key() + target;
+        try {
+            client
+                    .listMultipartUploadsPaginator(
+                            request -> request.bucket(root.bucket()).prefix(key))
+                    .uploads()
+                    .stream()
+                    .filter(upload -> upload.key().equals(key))
+                    .forEach(this::abort);
+        } catch (S3Exception refusal) {
+            S3Versions.requireRefusal(refusal);
+        }
+    }
+
     private List<Unfinished> discardListed(List<String> folders, Predicate<Unfinished> doomed) {
         List<Unfinished> left = new ArrayList<>();
         // MinIO takes a prefix for a whole key, and would find nothing.

@@ -12,8 +12,12 @@ import io.tidemark.store.Slice;
 import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,6 +31,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
@@ -134,7 +139,9 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Upload upload(String location) {
-        return new S3Upload(client, own(location));
+        // Only a purge looks for marks, and only among the tables' own objects.
+        return new S3Upload(
+                client, own(location), location.startsWith("tables/") ? below(Unfinished.newMarkOf(location)) : null);
     }
 
     @Override
@@ -168,6 +175,11 @@ public final class S3Store implements ObjectStore {
     }
 
     @Override
+    public Optional<Instant> modifiedAt(String location) {
+        return head(readable(location), location).map(HeadObjectResponse::lastModified);
+    }
+
+    @Override
     public Optional<ObjectInfo> stat(String location) {
         S3Address object = readable(location);
         return object.equals(object.asFolder()) ? Optional.empty() : reads.stat(object, location);
@@ -180,13 +192,7 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Optional<String> arrivalOf(String location) {
-        S3Address object = own(location);
-        return stat(location)
-                .map(present -> S3Errors.call(
-                        "read",
-                        object,
-                        () -> client.headObject(
-                                head -> head.bucket(object.bucket()).key(object.key()))))
+        return head(own(location), location)
                 // Replication keeps the time.
                 .map(head ->
                         head.lastModified() + ("REPLICA".equals(head.replicationStatusAsString()) ? " replica" : ""));
@@ -273,8 +279,19 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<Unfinished> discardUnfinished(List<String> folders, Predicate<Unfinished> doomed) {
-        List<Unfinished> left = new ArrayList<>(new S3Multiparts(client, root).discard(folders, doomed));
-        folders.forEach(folder -> left.addAll(new S3HiddenObjects(client, root).discard(folder, doomed)));
+        // A mark shares the fate of its upload.
+        Map<String, Boolean> listed = new HashMap<>();
+        List<Unfinished> left = new ArrayList<>(new S3Multiparts(client, root).discard(folders, upload -> {
+            boolean goes = doomed.test(upload);
+            listed.merge(upload.target(), goes, Boolean::logicalAnd);
+            return goes;
+        }));
+        Predicate<Unfinished> hiddenGoes =
+                hidden -> Objects.requireNonNullElseGet(listed.get(hidden.target()), () -> doomed.test(hidden));
+        folders.stream()
+                .flatMap(folder -> new S3HiddenObjects(client, root).discard(folder, hiddenGoes).stream())
+                .filter(hidden -> !listed.containsKey(hidden.target()))
+                .forEach(left::add);
         return left;
     }
 
@@ -292,6 +309,15 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+    }
+
+    private Optional<HeadObjectResponse> head(S3Address object, String location) {
+        return stat(location)
+                .map(present -> S3Errors.call(
+                        "read",
+                        object,
+                        () -> client.headObject(
+                                head -> head.bucket(object.bucket()).key(object.key()))));
     }
 
     private S3Address own(String key) {

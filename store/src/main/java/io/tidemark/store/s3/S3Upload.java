@@ -2,6 +2,7 @@ package io.tidemark.store.s3;
 
 import io.tidemark.core.Buffers;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.TidemarkException;
 import io.tidemark.store.Upload;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,13 +35,16 @@ final class S3Upload extends Upload {
 
     private final S3Client client;
     private final S3Address object;
+    private final @Nullable S3Address mark;
     private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
     private byte[] buffer = new byte[0];
     private int filled;
     private @Nullable String uploadId;
     private boolean closed;
 
-    S3Upload(S3Client client, S3Address object) {
+    /** @param mark a hidden object that is there while parts may be, so that {@link S3Multiparts} knows which key to ask for */
+    S3Upload(S3Client client, S3Address object, @Nullable S3Address mark) {
+        this.mark = mark;
         this.client = client;
         this.object = object;
     }
@@ -96,6 +100,7 @@ final class S3Upload extends Upload {
             try {
                 client.abortMultipartUpload(
                         abort -> abort.bucket(object.bucket()).key(object.key()).uploadId(abandoned));
+                unmark();
             } catch (SdkException e) {
                 LOG.warn("Cannot discard the unfinished upload of {}: {}", object, e.getMessage());
             }
@@ -104,6 +109,9 @@ final class S3Upload extends Upload {
 
     private void sendPart() {
         if (uploadId == null) {
+            if (mark != null) {
+                new Payload(new byte[0], 0).putAt(client, mark);
+            }
             uploadId = client.createMultipartUpload(create -> create.bucket(object.bucket())
                             .key(object.key())
                             .checksumAlgorithm(ChecksumAlgorithm.CRC32_C))
@@ -154,6 +162,18 @@ final class S3Upload extends Upload {
                 .uploadId(uploadId)
                 .multipartUpload(upload -> upload.parts(sent)));
         uploadId = null;
+        unmark();
+    }
+
+    private void unmark() {
+        S3Address left = mark;
+        if (left != null) {
+            try {
+                client.deleteObject(delete -> delete.bucket(left.bucket()).key(left.key()));
+            } catch (SdkException | TidemarkException e) {
+                LOG.warn("Cannot delete {}, which is left to cleanup: {}", left, e.getMessage());
+            }
+        }
     }
 
     private void sendOrDiscard(Runnable request) {

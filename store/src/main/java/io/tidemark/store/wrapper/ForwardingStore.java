@@ -11,6 +11,7 @@ import io.tidemark.store.Unfinished;
 import io.tidemark.store.Upload;
 import io.tidemark.store.health.StoreHealth;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,11 @@ public abstract class ForwardingStore implements ObjectStore {
     @Override
     public Optional<ObjectEnd> readEnd(String location, int bytes) {
         return around(RequestKind.READ, bytes, () -> holder(location).readEnd(location, bytes));
+    }
+
+    @Override
+    public Optional<Instant> modifiedAt(String location) {
+        return around(RequestKind.STAT, () -> holder(location).modifiedAt(location), time -> 0);
     }
 
     @Override
