@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** Does the ranges that a recorded merge still lacks, and records each. */
 record LargeMerge(Term term, IndexSpec index, long id) {
     void finish() {
-        try (Job job = Job.merging(term, id)) {
+        try (Job job = Job.merging(term, index.id(), id)) {
             Coverage coverage = job.snapshot().index(index.id()).coverage();
             if (coverage.merges().get(id) instanceof Merge merge) {
                 List<RangeMerge> ranges = MergePlan.ranges(merge.runsIn(coverage), merge.cuts());

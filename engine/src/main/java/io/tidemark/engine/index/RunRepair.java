@@ -20,7 +20,6 @@ import io.tidemark.timeline.change.RunRepaired;
 import io.tidemark.timeline.change.ShardsDamaged;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -69,7 +68,7 @@ final class RunRepair {
         if (term.board().slots() == 0) {
             return;
         }
-        try (Job job = Job.pinned(term, Pin.Kind.INDEX, Duration.ZERO)) {
+        try (Job job = Job.pinnedForIndex(term, indexId, Duration.ZERO)) {
             Index index = job.snapshot().index(indexId);
             firstDamaged(index).ifPresent(stored -> repair(job, index.spec(), stored));
         } catch (DamagedObjectException damage) {

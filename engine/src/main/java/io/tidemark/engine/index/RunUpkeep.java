@@ -20,7 +20,6 @@ import io.tidemark.timeline.change.RunsMerged;
 import io.tidemark.timeline.state.Coverage;
 import io.tidemark.timeline.state.ErasedEntries;
 import io.tidemark.timeline.state.Index;
-import io.tidemark.timeline.state.Pin;
 import io.tidemark.timeline.state.StoredRun;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
@@ -300,7 +299,7 @@ public final class RunUpkeep {
     }
 
     private void mergeSmall(List<StoredRun> group, List<Long> ids, Duration patience) {
-        try (Job job = Job.pinned(term, Pin.Kind.INDEX, patience)) {
+        try (Job job = Job.pinnedForIndex(term, index.id(), patience)) {
             Index current = job.snapshot().indexes().get(index.id());
             if (current != null && current.coverage().runs().keySet().containsAll(ids)) {
                 List<Run> inputs = retained(group, job.snapshot());

@@ -34,6 +34,7 @@ public final class Job implements AutoCloseable {
 
     private final Term term;
     private final long pin;
+    private final String owner;
     private final TableState snapshot;
     private final Duration patience;
     private final Set<CompletableFuture<?>> tasks = new LinkedHashSet<>();
@@ -41,9 +42,10 @@ public final class Job implements AutoCloseable {
     private final Signal.Watch pinWatch;
     private boolean recordsRefused;
 
-    private Job(Term term, long pin, TableState snapshot, Duration patience) {
+    private Job(Term term, long pin, String owner, TableState snapshot, Duration patience) {
         this.term = term;
         this.pin = pin;
+        this.owner = owner;
         this.snapshot = snapshot;
         this.patience = patience;
         this.pinWatch = term.changes().watch(this::failUnlessPinned);
@@ -51,15 +53,23 @@ public final class Job implements AutoCloseable {
 
     /** {@code patience} is how long each of its records may wait to share a batch. */
     public static Job pinned(Term term, Pin.Kind kind, Duration patience) {
+        return pinned(term, kind, "", patience);
+    }
+
+    public static Job pinnedForIndex(Term term, long indexId, Duration patience) {
+        return pinned(term, Pin.Kind.INDEX, "index " + indexId, patience);
+    }
+
+    private static Job pinned(Term term, Pin.Kind kind, String owner, Duration patience) {
         Outcome taken = term.scheduler().await(term.sequencer().submit(new PinTaken(kind), patience));
         if (patience.isPositive()) {
             term.scheduler().sleep(REPLY_TIME);
         }
-        return new Job(term, taken.instant(), taken.state(), patience);
+        return new Job(term, taken.instant(), owner, taken.state(), patience);
     }
 
     public static Job backfilling(Term term, long indexId) {
-        Job job = new Job(term, indexId, term.state(), Term.PATIENCE);
+        Job job = new Job(term, indexId, "index " + indexId, term.state(), Term.PATIENCE);
         if (!term.backfills().admit(job)) {
             job.close();
             throw halted();
@@ -67,13 +77,13 @@ public final class Job implements AutoCloseable {
         return job;
     }
 
-    public static Job merging(Term term, long mergeId) {
-        return new Job(term, mergeId, term.state(), Term.PATIENCE);
+    public static Job merging(Term term, long indexId, long mergeId) {
+        return new Job(term, mergeId, "index " + indexId, term.state(), Term.PATIENCE);
     }
 
     /** Works under the pin of a deletion, which outlasts it. */
     public static Job under(Term term, long pin) {
-        return new Job(term, pin, term.state(), Duration.ZERO);
+        return new Job(term, pin, "pin " + pin, term.state(), Duration.ZERO);
     }
 
     public long pin() {
@@ -98,12 +108,12 @@ public final class Job implements AutoCloseable {
      * @param worker the only one that may run it, or null for any
      */
     public <R> CompletableFuture<R> run(Task<R> task, TaskGroup group, @Nullable String worker) {
-        return watch(term.board().submit(snapshot.id(), task, group, worker), task.resultType());
+        return watch(term.board().submit(snapshot.id(), owner, () -> task, group, worker), task.resultType());
     }
 
     /** For a task that is made only when a worker takes it. That must not wait. */
     public <R> CompletableFuture<R> runLate(Supplier<Task<R>> task, Class<R> resultType, TaskGroup group) {
-        return watch(term.board().submit(snapshot.id(), task, group, null), resultType);
+        return watch(term.board().submit(snapshot.id(), owner, task, group, null), resultType);
     }
 
     private <R> CompletableFuture<R> watch(CompletableFuture<Result> result, Class<R> resultType) {

@@ -45,6 +45,10 @@ final class Attempts {
         failedTries++;
     }
 
+    boolean hasFailed(WorkerState seat) {
+        return failures.containsKey(seat);
+    }
+
     /** Another worker has done the task, so the fault was theirs. */
     void blame(WorkerState succeeded, long nowNanos) {
         failures.remove(succeeded);

@@ -3,6 +3,7 @@ package io.tidemark.engine.cluster.dispatch;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.cluster.rpc.Failure;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Counts the deaths of workers against the tasks that they were running, so that no task ends one worker after another. A
  * worker may also be stopped, or die of the task beside, so a task is first only a suspect: it rests, for longer each time,
- * and runs beside no other suspect. Guarded by the board.
+ * and runs beside no other suspect. The fault may be one node's own, so a suspect waits for those that have yet to try it.
+ * Guarded by the board.
  */
 final class Casualties {
     static final int DEATHS_OF_A_SUSPECT = 3;
@@ -21,12 +23,16 @@ final class Casualties {
     private static final Logger LOG = LoggerFactory.getLogger(Casualties.class);
     private static final Duration FIRST_REST = Duration.ofSeconds(2);
     private static final Duration FIRST_BAN = Duration.ofMinutes(10);
+
+    /** A worker that has yet to try may have all its slots stuck. */
+    private static final Duration LONGEST_WAIT_FOR_ANOTHER = Duration.ofMinutes(10);
+
     private static final int MOST_QUADRUPLINGS = 8;
 
     /** Jobs make a failed task anew, so a ban is on all that are like it. */
-    private record Subject(String table, String ofTask) {
+    private record Subject(String table, String owner, String ofTask) {
         static Subject of(Ticket ticket) {
-            return new Subject(ticket.table, ticket.task().subject());
+            return new Subject(ticket.table, ticket.owner, ticket.task().subject());
         }
     }
 
@@ -41,7 +47,7 @@ final class Casualties {
     private final Map<Subject, Ban> bans = new HashMap<>();
 
     /** Returns whether the task must now fail. */
-    boolean diedUnder(Ticket ticket, String worker, long nowNanos) {
+    boolean diedUnder(Ticket ticket, String worker, Collection<WorkerState> all, long nowNanos) {
         if (ticket.result.isDone() || ticket.bound) {
             return false;
         }
@@ -49,8 +55,12 @@ final class Casualties {
         blamed.add(ticket);
         ticket.deadWorkers.add(worker);
         int deaths = ticket.deadWorkers.size();
-        if (deaths < MOST_DEATHS && !(bans.get(Subject.of(ticket)) instanceof Ban earlier && earlier.onTrial)) {
-            ticket.restUntilNanos = nowNanos + quadrupled(FIRST_REST, deaths - DEATHS_OF_A_SUSPECT);
+        long nodes =
+                ticket.deadWorkers.stream().map(Casualties::nodeOf).distinct().count();
+        boolean enough = nodes >= MOST_DEATHS || (deaths >= MOST_DEATHS && !anotherHasYetToTry(ticket, all, nowNanos));
+        if (!enough && !(bans.get(Subject.of(ticket)) instanceof Ban earlier && earlier.onTrial)) {
+            ticket.restUntilNanos =
+                    nowNanos + quadrupled(FIRST_REST, Math.min(deaths, MOST_DEATHS - 1) - DEATHS_OF_A_SUSPECT);
             return false;
         }
         if (!isBanned(ticket, nowNanos)) {
@@ -78,11 +88,31 @@ final class Casualties {
         return !bans.isEmpty() && bans.get(Subject.of(ticket)) instanceof Ban ban && nowNanos - ban.untilNanos < 0;
     }
 
-    static boolean mayRun(Ticket ticket, WorkerState seat, long nowNanos) {
+    static boolean mayRun(Ticket ticket, WorkerState seat, Collection<WorkerState> all, long nowNanos) {
         return !isSuspect(ticket)
                 || (ticket.running == 0
                         && nowNanos - ticket.restUntilNanos >= 0
-                        && seat.leases.values().stream().noneMatch(lease -> isSuspect(lease.ticket())));
+                        && seat.leases.values().stream().noneMatch(lease -> isSuspect(lease.ticket()))
+                        && (!hasDiedUnder(ticket, seat)
+                                || nowNanos - ticket.restUntilNanos > LONGEST_WAIT_FOR_ANOTHER.toNanos()
+                                || !anotherHasYetToTry(ticket, all, nowNanos)));
+    }
+
+    private static boolean anotherHasYetToTry(Ticket ticket, Collection<WorkerState> all, long nowNanos) {
+        return all.stream()
+                .anyMatch(seat -> !seat.standing.isAside(nowNanos)
+                        && !ticket.attempts.hasFailed(seat)
+                        && !hasDiedUnder(ticket, seat));
+    }
+
+    private static boolean hasDiedUnder(Ticket ticket, WorkerState seat) {
+        return ticket.deadWorkers.stream().map(Casualties::nodeOf).anyMatch(nodeOf(seat.worker)::equals);
+    }
+
+    /** Each start of a node adds another suffix to its name. */
+    private static String nodeOf(String worker) {
+        int suffix = worker.lastIndexOf('#');
+        return suffix < 0 ? worker : worker.substring(0, suffix);
     }
 
     static Failure failureOf(Ticket ticket) {

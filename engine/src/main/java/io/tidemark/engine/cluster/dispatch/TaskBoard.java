@@ -79,13 +79,16 @@ public final class TaskBoard implements StoreQueues.Workers {
      *     and its result is {@code unavailable} if that worker leaves, or is set aside before it begins.
      */
     public CompletableFuture<Result> submit(String tableId, Task<?> task, TaskGroup group, @Nullable String worker) {
-        return submit(tableId, () -> task, group, worker);
+        return submit(tableId, "", () -> task, group, worker);
     }
 
-    /** @param task is asked once, under the board's lock, when a worker first takes it */
+    /**
+     * @param owner names the index or deletion that it is for, or is empty
+     * @param task is asked once, under the board's lock, when a worker first takes it
+     */
     public synchronized CompletableFuture<Result> submit(
-            String tableId, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
-        Ticket ticket = new Ticket(tableId, group, task, worker != null);
+            String tableId, String owner, Supplier<? extends Task<?>> task, TaskGroup group, @Nullable String worker) {
+        Ticket ticket = new Ticket(tableId, owner, group, task, worker != null);
         group.submitted++;
         if (worker == null) {
             shares.queue(group.lane).add(ticket, group.brief);
@@ -260,7 +263,7 @@ public final class TaskBoard implements StoreQueues.Workers {
             if (now - seat.heardNanos > SILENCE_NANOS) {
                 for (long id : List.copyOf(seat.leases.keySet())) {
                     Ticket ticket = giveUp(seat, id);
-                    if (!seat.wasStopped && casualties.diedUnder(ticket, seat.worker, now)) {
+                    if (!seat.wasStopped && casualties.diedUnder(ticket, seat.worker, seats.values(), now)) {
                         banned.add(ticket);
                     }
                 }
@@ -422,7 +425,7 @@ public final class TaskBoard implements StoreQueues.Workers {
                         seat,
                         spread,
                         ticket -> !seat.runs(ticket)
-                                && Casualties.mayRun(ticket, seat, scheduler.nanoTime())
+                                && Casualties.mayRun(ticket, seat, seats.values(), scheduler.nanoTime())
                                 && ticket.attempts.isTurnOf(seat, seats.values(), scheduler.nanoTime()));
     }
 }

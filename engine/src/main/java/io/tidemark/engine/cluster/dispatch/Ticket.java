@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** A task from its submission until its first completion. Guarded by the board. */
 final class Ticket {
     final String table;
+
+    /** The index or deletion that it is for, if any. A ban reaches no other. */
+    final String owner;
+
     final TaskGroup group;
     /** Whether it waits in the queue of one worker, and runs nowhere else. */
     final boolean bound;
@@ -28,8 +32,9 @@ final class Ticket {
     boolean queued;
     boolean succeeded;
 
-    Ticket(String table, TaskGroup group, Supplier<? extends Task<?>> maker, boolean bound) {
+    Ticket(String table, String owner, TaskGroup group, Supplier<? extends Task<?>> maker, boolean bound) {
         this.table = table;
+        this.owner = owner;
         this.bound = bound;
         this.group = group;
         this.maker = maker;

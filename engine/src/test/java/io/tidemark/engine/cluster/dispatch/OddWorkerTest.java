@@ -75,6 +75,49 @@ class OddWorkerTest {
     }
 
     @Test
+    void oneWorkerThatKeepsCrashingFailsNoTaskBesideABusyOne() {
+        CompletableFuture<Result> task = submit();
+        int deaths = 0;
+
+        for (int start = 0; start < 1000; start++) {
+            deaths += poll("broken#" + start).size();
+            clock.pass(Duration.ofSeconds(5));
+            board.poll(new Message.Poll("sound#0", sequence++, 0, Set.of(), null));
+            board.review();
+        }
+
+        assertThat(task).isNotDone();
+        assertThat(deaths).as("one in ten minutes, in case the other is stuck").isBetween(10, 12);
+        assertThat(work("sound#0", null)).isOne();
+        assertThat(task.join().failure()).isNull();
+    }
+
+    @Test
+    void aTaskThatEndsTheOnlyWorkerAgainAndAgainFails() {
+        CompletableFuture<Result> task = submit();
+
+        for (int start = 0; start < 30; start++) {
+            poll("only#" + start);
+            pass(Duration.ofSeconds(5));
+        }
+
+        assertThat(task.getNow(null).failure().code()).isEqualTo(ErrorCode.TOO_LARGE);
+    }
+
+    @Test
+    void aBanReachesNoOtherIndexOrDeletion() {
+        ListUnnamed alike = new ListUnnamed("", 0, new long[0]);
+        CompletableFuture<Result> fatal = board.submit("t", "index 1", () -> alike, group, null);
+        deathsWithin(Duration.ofMinutes(3));
+        assertThat(fatal).isDone();
+
+        CompletableFuture<Result> other = board.submit("t", "index 2", () -> alike, group, null);
+
+        assertThat(work("sound", null)).isOne();
+        assertThat(other.join().failure()).isNull();
+    }
+
+    @Test
     void aWorkerThatWasOnlySilentCountsAgainstNoTask() {
         CompletableFuture<Result> task = submit();
         for (int i = 0; i < 3 * Casualties.MOST_DEATHS; i++) {
