@@ -7,12 +7,16 @@ import io.tidemark.engine.compaction.Compactor;
 import io.tidemark.engine.job.Term;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.ParquetWriter;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.health.Standing;
 import io.tidemark.timeline.state.DataFile;
+import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,13 +40,26 @@ public record LostOutputs(Term term) {
                         .forEach(output -> remake(output, state, state.filesOf(inputs))));
     }
 
+    /** Newest first. A compaction wrote the columns of its time, and an own table only appends others. */
+    private static Stream<Schema> recentSchemas(TableState state) {
+        Schema now = state.schema();
+        int columns = now.columns().size();
+        int mostAdded = state.history().values().stream()
+                .filter(event -> event.kind() == Event.Kind.ADD_COLUMN)
+                .mapToInt(event -> event.detail().split(", ", -1).length)
+                .sum();
+        return IntStream.rangeClosed(0, Math.min(mostAdded, columns - 1))
+                .mapToObj(added -> new Schema(now.columns().subList(0, columns - added), now.key(), now.reservedIds()));
+    }
+
     private void remake(ParquetSource output, TableState state, List<DataFile> inputs) {
         try {
             if (HeapGate.during(
                     term.scheduler(),
                     Math.min(2 * output.size(), ParquetWriter.GROUP_BYTES),
                     output.location(),
-                    () -> new Compactor(term.node()).rewriteAs(output, state.schema(), inputs))) {
+                    () -> recentSchemas(state)
+                            .anyMatch(schema -> new Compactor(term.node()).rewriteAs(output, schema, inputs)))) {
                 LOG.warn("{} was lost, and has been written again from its inputs", output.location());
             }
         } catch (TidemarkException e) {

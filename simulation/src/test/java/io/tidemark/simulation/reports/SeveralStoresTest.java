@@ -380,9 +380,10 @@ class SeveralStoresTest {
             String file = output.source().location();
             URI store = stores.homeOf(file);
             long before = output.addedAt() - 1;
-            // With another column, a compaction no longer gives the same file.
-            story.client.execute(new AddColumn(new ColumnDefinition("note", "string", false)));
             lose(store, story, stores);
+            // Without one of its inputs, the file cannot be written again.
+            DataFile input = story.state().filesAt(before).toList().getLast();
+            story.cluster.faults().hide(input.source().location(), Duration.ofMinutes(3));
             story.cluster.oracle().allowRetention(0);
 
             for (List<String> givenUp :
@@ -390,6 +391,7 @@ class SeveralStoresTest {
                 assertThatThrownBy(() -> story.client.execute(new Repair(givenUp, false, false)))
                         .hasMessageContainingAll(file, "instant " + before);
             }
+            story.client.process().sleep(Duration.ofMinutes(3));
             assertThat(story.client
                             .read(null, ReadOptions.LATEST.withAt(before), Duration.ZERO)
                             .rows())
@@ -455,14 +457,18 @@ class SeveralStoresTest {
                 });
     }
 
-    @Test
-    void aRepairMakesTheLostOutputsOfCompactionsAgain() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRepairMakesTheLostOutputsOfCompactionsAgain(int laterColumns) {
         tell(Story.TAGGED, 3, 1, (story, stores) -> {
             for (int id = 0; id < 12; id += 4) {
                 story.write(row(id, "replaced"), row(id + 1, "a"), row(id + 2, "deleted"));
                 story.write(row(id, "b"), row(id + 3, "b"));
                 story.client.execute(new Compact(false));
                 story.delete(id + 2);
+            }
+            for (int i = 0; i < laterColumns; i++) {
+                story.client.execute(new AddColumn(new ColumnDefinition("note" + i, "string", false)));
             }
             stores.addresses().subList(0, 3).stream()
                     .filter(store -> story.state()
