@@ -1,15 +1,27 @@
 import base64
 import math
-from collections.abc import Mapping, Sequence
+import sys
+from collections.abc import Iterable, Mapping
 from datetime import date, time, timedelta
 from decimal import Decimal
+from typing import Any
 from uuid import UUID
 
 import pyarrow as pa
 
 
 def to_json(value: object) -> object:
-    """Spells Python's, Arrow's and NumPy's values as the HTTP API takes them."""
+    """Spells the values of Python, Arrow, NumPy and pandas as the HTTP API takes them."""
+    # Neither is needed here, and whoever has their values has imported them.
+    numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
+    if (pandas and (value is pandas.NA or value is pandas.NaT)) or (numpy and value is numpy.ma.masked):
+        return None
+    if numpy and isinstance(value, numpy.datetime64):
+        return _of_datetime64(value)
+    if numpy and isinstance(value, numpy.ndarray) and value.ndim == 0:
+        return to_json(value[()])
+    if numpy and isinstance(value, numpy.void) and value.dtype.names:
+        return [to_json(value[name]) for name in value.dtype.names]
     match value:
         case None | str() | int():
             return value
@@ -29,7 +41,16 @@ def to_json(value: object) -> object:
             return to_json(value.as_py())
         case Mapping():
             return {name: to_json(field) for name, field in value.items()}
-        case Sequence():
+        case Iterable():
             return [to_json(element) for element in value]
         case _:
             return to_json(pa.scalar(value))
+
+
+def _of_datetime64(value: Any) -> str | None:
+    """Arrow knows no unit above a second."""
+    if str(value) == "NaT":
+        return None
+    has_time = "T" in str(value)
+    whole = value.astype("datetime64[s]" if has_time else "datetime64[D]")
+    return str(whole if whole == value else value)
