@@ -53,6 +53,12 @@ class TextThatIsNotUtf8Test {
                     .contains("M\uFFFDller,K\uFFFDln");
             assertThat(table.lookup("hashed", "{'equals': 'M\uFFFDller'}").rows())
                     .isEmpty();
+            String mueller = "{'base64': 'TfxsbGVy'}";
+            assertThat(table.lookup("hashed", "{'equals': " + mueller + "}").column("town"))
+                    .containsExactly("K\uFFFDln");
+            assertThat(table.lookup("covering", "{'prefix': {'base64': 'S/Y='}}")
+                            .column("town"))
+                    .containsExactly("K\uFFFDln");
         }
     }
 

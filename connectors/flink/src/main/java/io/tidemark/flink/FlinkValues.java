@@ -65,7 +65,7 @@ final class FlinkValues {
         return row;
     }
 
-    private static @Nullable Object valueOf(Type type, @Nullable Object value) {
+    static @Nullable Object valueOf(Type type, @Nullable Object value) {
         if (value == null) {
             return null;
         }

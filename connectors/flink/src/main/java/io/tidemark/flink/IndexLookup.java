@@ -7,6 +7,7 @@ import io.tidemark.client.Rows;
 import io.tidemark.client.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.RawText;
 import io.tidemark.format.schema.Types;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
@@ -50,10 +52,10 @@ final class IndexLookup {
     }
 
     /** Empty if no row can match. It shares no memory with Flink's row, which may be used again. */
-    Optional<List<String>> keyOf(GenericRowData values) {
-        List<String> key = new ArrayList<>(keysInRow.length);
+    Optional<List<Object>> keyOf(GenericRowData values) {
+        List<Object> key = new ArrayList<>(keysInRow.length);
         for (int i = 0; i < keysInRow.length; i++) {
-            String text = KeyTexts.ofFlinks(columns.get(keysInRow[i]).type(), values.getField(i));
+            Object text = KeyTexts.ofFlinks(columns.get(keysInRow[i]).type(), values.getField(i));
             if (text == null) {
                 return Optional.empty();
             }
@@ -62,12 +64,40 @@ final class IndexLookup {
         return Optional.of(key);
     }
 
-    Map<List<String>, Collection<RowData>> find(Set<List<String>> keys) {
-        Map<List<String>, Collection<RowData>> found = new HashMap<>();
-        Set<List<String>> probes = new HashSet<>();
-        for (List<String> key : keys) {
-            found.put(key, new ArrayList<>(1));
-            probes.add(IntStream.of(probeInKey).mapToObj(key::get).toList());
+    Map<List<Object>, Collection<RowData>> find(Set<List<Object>> keys) {
+        Map<Boolean, List<List<Object>>> byRawText = keys.stream()
+                .collect(Collectors.partitioningBy(key -> key.stream().anyMatch(RawText.class::isInstance)));
+        Map<List<Object>, Collection<RowData>> found = findTogether(byRawText.getOrDefault(false, List.of()));
+        byRawText.getOrDefault(true, List.of()).forEach(key -> found.put(key, findAlone(key)));
+        return found;
+    }
+
+    /** A reply shows all bytes that are not UTF-8 alike, so only the index can tell such keys apart. */
+    private Collection<RowData> findAlone(List<Object> key) {
+        Collection<RowData> rows =
+                findTogether(List.of(key)).values().iterator().next();
+        for (int i = 0; i < key.size() && !rows.isEmpty(); i++) {
+            String column = join.keys().get(i);
+            if (key.get(i) instanceof RawText
+                    && !terms.subList(0, probeInKey.length).contains(column)) {
+                throw join.refusal(
+                        "a key in '" + column
+                                + "' is not UTF-8, and only an index on that plain column can tell whether a row has the same bytes");
+            }
+        }
+        return rows;
+    }
+
+    /** By the keys as a reply shows them. */
+    private Map<List<Object>, Collection<RowData>> findTogether(List<List<Object>> keys) {
+        Map<List<Object>, Collection<RowData>> found = new HashMap<>();
+        Set<List<Object>> probes = new HashSet<>();
+        for (List<Object> key : keys) {
+            found.put(key.stream().<Object>map(Object::toString).toList(), new ArrayList<>(1));
+            probes.add(IntStream.of(probeInKey)
+                    .mapToObj(key::get)
+                    .map(text -> text instanceof RawText ? RawText.bytesOf(text) : text)
+                    .toList());
         }
         try (Rows rows = index.lookup(Match.in(probes), read)) {
             rows.indexTerms().ifPresent(this::requireProbedTerms);

@@ -18,7 +18,7 @@ public final class TidemarkLookupFunction extends AsyncLookupFunction {
     private final Join join;
     private transient @Nullable TidemarkClient client;
     private transient @Nullable IndexLookup lookup;
-    private transient @Nullable Batcher<List<String>, Collection<RowData>> batcher;
+    private transient @Nullable Batcher<List<Object>, Collection<RowData>> batcher;
 
     TidemarkLookupFunction(Join join) {
         this.join = join;
@@ -29,7 +29,8 @@ public final class TidemarkLookupFunction extends AsyncLookupFunction {
         client = join.options().client().build();
         lookup = new IndexLookup(client, join);
         batcher = new Batcher<>(
-                lookup::find, key -> key.stream().mapToInt(String::length).sum());
+                lookup::find,
+                key -> key.stream().mapToInt(text -> text.toString().length()).sum());
     }
 
     @Override

@@ -107,11 +107,11 @@ final class Conditions {
         if (column.type() == Type.Primitive.BINARY) {
             return bytes;
         }
-        if (column.type() == Type.Primitive.STRING && RawText.orString(bytes, 0, bytes.length) instanceof String text) {
-            return text;
+        if (column.type() == Type.Primitive.STRING) {
+            return RawText.orString(bytes, 0, bytes.length);
         }
         throw ErrorCode.INVALID.error(
-                "Invalid value for column '" + column.name() + "': bytes stand only for binary, or for text in UTF-8");
+                "Invalid value for column '" + column.name() + "': bytes stand only for binary or text");
     }
 
     private static TidemarkException wrongLength(JsonNode value, List<Column> columns) {
