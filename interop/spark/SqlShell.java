@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import scala.jdk.javaapi.CollectionConverters;
@@ -34,7 +36,9 @@ import scala.jdk.javaapi.CollectionConverters;
  * Answers each line of SQL with one line of JSON: {@code {"rows", "planned_files", "millis", "planning_millis"}} or {@code {"error"}}.
  *
  * <p>The line {@code STREAM name table} answers with the rows that the streaming read of that name has not had yet,
- * and {@code ROWS READ} with how many rows all scans have given.
+ * and {@code ROWS READ} with how many rows all scans have given. {@code NEW KEYS place folder table sql} streams the folder's rows
+ * whose {@code id} the table lacks into it. It runs the SQL meanwhile, and joins in a {@code batch}, in the {@code stream}
+ * of such batches, or before Iceberg's own {@code sink}.
  *
  * <p>The catalog {@code tidemark} has no settings but its address. {@code manifests} is the same server with planning
  * left to Spark, and {@code lake} is a catalog of plain Iceberg tables in the folder {@code $LAKE}.
@@ -76,6 +80,7 @@ public final class SqlShell {
             try {
                 replies.println(sql.startsWith("STREAM ")
                         ? stream(spark, sql.split(" "))
+                        : sql.startsWith("NEW KEYS ") ? newKeys(spark, sql.split(" ", 6))
                         : sql.equals("ROWS READ") ? rowsRead(spark) : run(spark, sql));
             } catch (Exception e) {
                 replies.println(JSON.createObjectNode().put("error", causes(e)));
@@ -163,6 +168,23 @@ public final class SqlShell {
                 .start()
                 .awaitTermination();
         return reply(rows);
+    }
+
+    private static ObjectNode newKeys(SparkSession spark, String[] words) throws Exception {
+        String place = words[2];
+        String table = words[4];
+        UnaryOperator<Dataset<Row>> onlyNew = rows -> rows.join(spark.table(table), "id", "left_anti")
+                .withColumn("id", functions.col("id").plus(functions.call_udf("meanwhile", functions.lit(words[5]))))
+                .withColumn("id", functions.expr("coalesce(id, 0L)"));
+        VoidFunction2<Dataset<Row>, Long> append =
+                (batch, id) -> (place.equals("batch") ? onlyNew.apply(batch) : batch).writeTo(table).append();
+        Dataset<Row> input = spark.readStream().schema(spark.table(table).schema()).parquet(words[3]);
+        var writer = (place.equals("batch") ? input : onlyNew.apply(input))
+                .writeStream()
+                .option("checkpointLocation", "streams/" + table)
+                .trigger(Trigger.AvailableNow());
+        (place.equals("sink") ? writer.toTable(table) : writer.foreachBatch(append).start()).awaitTermination();
+        return reply(List.of());
     }
 
     private static ObjectNode reply(List<Row> result) {

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -215,6 +216,65 @@ class SparkExtensionTest {
                     .hasMessageContaining(conflict);
         }
         both("SELECT * FROM " + kind.table);
+    }
+
+    @Test
+    void aMergeThatReadsCachedRowsReplacesNoLaterRow() {
+        String table = keyedTable("cached");
+        String merge = "MERGE INTO " + table
+                + " t USING (SELECT %dL id, 'announced' status) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *";
+        extended.sql("CACHE TABLE " + table);
+        extended.sql("INSERT INTO manifests.default.cached VALUES (7, 'delivered')");
+        for (int tries = 0; tries < 2; tries++) {
+            assertThatThrownBy(() -> extended.sql(merge.formatted(7))).hasMessageContaining("written one of its keys");
+        }
+        extended.sql(merge.formatted(8));
+        extended.sql(merge.formatted(7));
+        assertThat(sorted(cluster.scan("cached"))).containsExactly("[1, old]", "[7, delivered]", "[8, announced]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"batch", "stream", "sink"})
+    void aStreamThatReadsThroughAnotherSessionReplacesNoLaterRow(String place) {
+        String table = keyedTable(place);
+        Path input = folder.resolve("input-" + place);
+        extended.sql("INSERT OVERWRITE DIRECTORY '" + input + "' USING parquet SELECT 7L id, 'announced' status");
+        String rival = "INSERT INTO manifests.default." + place + " VALUES (7, 'delivered')";
+        assertThatThrownBy(() -> extended.sql("NEW KEYS %s %s %s %s".formatted(place, input, table, rival)))
+                .hasMessageContaining("written one of its keys");
+        assertThat(sorted(cluster.scan(place))).containsExactly("[1, old]", "[7, delivered]");
+    }
+
+    @Test
+    void aColumnThatAStatementLeavesOutIsNotWipedAndANullThatItNamesIs() {
+        String table = keyedTable("partial");
+        String restore = "INSERT INTO $t SELECT * FROM tidemark.default.`partial@%d`"
+                .formatted(cluster.client.table("partial").info().instant());
+        Consumer<String> run = sql -> extended.sql(sql.replace("$t", table));
+        String merge = "MERGE INTO $t USING (SELECT 1L k) ON id = -k WHEN NOT MATCHED ";
+        for (String sql : List.of(
+                "INSERT INTO $t (id) VALUES (1)",
+                "WITH s AS (SELECT 1 id) INSERT INTO $t BY NAME SELECT * FROM s",
+                merge + "THEN INSERT (id) VALUES (k)",
+                merge + "AND k > 5 THEN INSERT (id) VALUES (5) WHEN NOT MATCHED THEN INSERT (id) VALUES (k)")) {
+            assertThatThrownBy(() -> run.accept(sql), sql).hasMessageContaining("lacks the columns [status]");
+        }
+        run.accept("INSERT INTO $t (id) VALUES (2)");
+        for (String sql : List.of(
+                "INSERT INTO $t VALUES (1, NULL)",
+                "INSERT INTO $t SELECT 1L id, NULL status",
+                merge + "THEN INSERT (id, status) VALUES (k, NULL)")) {
+            assertThat(sorted(cluster.scan("partial"))).containsExactly("[1, old]", "[2, null]");
+            run.accept(sql);
+            assertThat(sorted(cluster.scan("partial"))).as(sql).containsExactly("[1, null]", "[2, null]");
+            run.accept(restore);
+        }
+    }
+
+    private static String keyedTable(String name) {
+        extended.sql("CREATE TABLE manifests.default." + name
+                + " TBLPROPERTIES ('tidemark.key' = 'id') AS SELECT 1L id, 'old' status");
+        return "tidemark.default." + name;
     }
 
     @Test

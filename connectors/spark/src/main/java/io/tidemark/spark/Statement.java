@@ -48,13 +48,18 @@ final class Statement {
 
     /** Many commands plan the rows that they write as an ordinary query. */
     private static boolean runsWithinCommand() {
+        return enclosing()
+                .map(QueryExecution::logical)
+                .anyMatch(outer -> outer instanceof Command && !(outer instanceof ExplainCommand));
+    }
+
+    /** The executions within which this thread plans. */
+    static Stream<QueryExecution> enclosing() {
         return Stream.of(SQLExecution.EXECUTION_ID_KEY(), SQLExecution.EXECUTION_ROOT_ID_KEY())
                 .map(SparkSession.active().sparkContext()::getLocalProperty)
                 .filter(Objects::nonNull)
                 .map(id -> SQLExecution.getQueryExecution(Long.parseLong(id)))
-                .filter(Objects::nonNull)
-                .map(QueryExecution::logical)
-                .anyMatch(outer -> outer instanceof Command && !(outer instanceof ExplainCommand));
+                .filter(Objects::nonNull);
     }
 
     /** Whether the rows that it reads may be stored again. */

@@ -7,11 +7,14 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.store.ImportPolicy;
 import io.tidemark.store.Locations;
 import io.tidemark.store.Slice;
 import io.tidemark.store.WholeObjects;
 import io.tidemark.timeline.change.SnapshotTerms;
+import io.tidemark.timeline.state.TableHeader;
 import io.tidemark.timeline.state.TableState;
 import io.tidemark.timeline.state.VectorRef;
 import java.util.Collections;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param deleted rows that an imported table had deleted already
  * @param partsAfter how many of the commit's last parts go after the files. None of them is empty.
  * @param keysUnwrittenSince if set, the commit is refused when one after this instant may have written one of its keys
+ * @param leftOut the ids of columns whose nulls in these files are fillers
  */
 public record CatalogFiles(
         String tableId,
@@ -35,7 +39,8 @@ public record CatalogFiles(
         @Nullable Deleted deleted,
         SnapshotTerms terms,
         int partsAfter,
-        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince) {
+        @Since(SnapshotTerms.LEVEL_OF_KEY_CHECKS) @Nullable Long keysUnwrittenSince,
+        @Since(ReplacedValues.LEVEL_OF_THE_GUARD) @Nullable List<Integer> leftOut) {
 
     /** Whether the sequencer can judge {@code keysUnwrittenSince} now. */
     public static boolean canCheckKeysIn(TableState table) {
@@ -44,6 +49,36 @@ public record CatalogFiles(
 
     public CatalogFiles(String tableId, List<ParquetSource> sources, @Nullable Deleted deleted, SnapshotTerms terms) {
         this(tableId, sources, deleted, terms, 0, null);
+    }
+
+    public CatalogFiles(
+            String tableId,
+            List<ParquetSource> sources,
+            @Nullable Deleted deleted,
+            SnapshotTerms terms,
+            int partsAfter,
+            @Nullable Long keysUnwrittenSince) {
+        this(tableId, sources, deleted, terms, partsAfter, keysUnwrittenSince, null);
+    }
+
+    /** The same files if the table's sequencer may be too old to judge that. */
+    public CatalogFiles leavingOut(TableHeader table, List<Column> columns) {
+        return columns.isEmpty() || table.level() < ReplacedValues.LEVEL_OF_THE_GUARD
+                ? this
+                : new CatalogFiles(
+                        tableId,
+                        sources,
+                        deleted,
+                        terms,
+                        partsAfter,
+                        keysUnwrittenSince,
+                        columns.stream().map(Column::id).toList());
+    }
+
+    List<Column> leftOutOf(Schema schema) {
+        return leftOut == null
+                ? List.of()
+                : leftOut.stream().map(schema::column).toList();
     }
 
     /** @param vectors by place in {@code sources}, all in objects of the upload */

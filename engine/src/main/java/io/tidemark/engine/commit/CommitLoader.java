@@ -155,6 +155,7 @@ final class CommitLoader {
         claims.forEach(scheduler::await);
         if (catalog != null) {
             catalog.putInOrder(parts);
+            parts.forEach(part -> part.omissions().addToAllRows(catalog.leftOutOf(table.schema())));
         }
         SnapshotTerms terms = withUnitsOf(parts, catalog == null ? SnapshotTerms.NONE : catalog.terms());
         new EpochNumbers(node, leader.term().state())

@@ -71,19 +71,28 @@ public record ReplacedValues(TableState table, TableReader reader) {
 
     /** Stands in for a sequencer of an earlier release. Files that are only named may lack any column. */
     public void requireNoneLostByAddedFiles(List<ParquetSource> files) {
+        requireNoneLostByAddedFiles(files, List.of());
+    }
+
+    /** @param leftOut columns whose nulls in these files are fillers */
+    public void requireNoneLostByAddedFiles(List<ParquetSource> files, List<Column> leftOut) {
         if (table.header().level() < LEVEL_OF_THE_GUARD
                 && table.schema().keyed()
                 && table.files().live().rows() > 0) {
             Storage node = reader.context();
-            requireNoneLostBy(node.scheduler()
+            List<OfferedPart> parts = node.scheduler()
                     .map(
-                            files.stream().filter(ParquetSource::outsideStore).toList(),
+                            files.stream()
+                                    .filter(file -> file.outsideStore() || !leftOut.isEmpty())
+                                    .toList(),
                             PARALLEL_FOOTERS,
                             file -> OfferedPart.lacking(
                                     new Part(file, null, Map.of()),
                                     node.parquet()
                                             .open(file)
-                                            .lacking(table.schema().columns()))));
+                                            .lacking(table.schema().columns())));
+            parts.forEach(part -> part.omissions().addToAllRows(leftOut));
+            requireNoneLostBy(parts);
         }
     }
 

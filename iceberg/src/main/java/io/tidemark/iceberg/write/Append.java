@@ -13,6 +13,8 @@ import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TakeIn;
 import io.tidemark.format.part.TablePaths;
 import io.tidemark.format.part.TableSpec;
+import io.tidemark.format.schema.Column;
+import io.tidemark.format.schema.Schema;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
 import io.tidemark.store.ImportPolicy;
@@ -151,7 +153,11 @@ final class Append {
     }
 
     private Optional<WritesSince> sinceRead(TableState state, ClientFiles files, Sender sender) {
-        return Stream.concat(Stream.ofNullable(oldestRead(state, files, sender)), unreportedReads(state, files, sender))
+        return Stream.of(
+                        Stream.ofNullable(oldestRead(state, files, sender)),
+                        unreportedReads(state, files, sender),
+                        AppendSummary.notedReads(snapshots))
+                .flatMap(reads -> reads)
                 .min(Long::compare)
                 .map(readAt -> new WritesSince(state, readAt, true));
     }
@@ -264,6 +270,7 @@ final class Append {
                 .mapToObj(i -> sources.get(i).location());
         // The commit uses them up, so that cleanup deletes them.
         List<String> usedUp = Stream.concat(copied, files.deletesInStore()).toList();
+        List<Column> leftOut = leftOutOf(table.schema());
         return new Prepared(
                 kept,
                 (terms, keysUnwrittenSince) -> new Commit(
@@ -271,7 +278,16 @@ final class Append {
                         parts,
                         usedUp,
                         true,
-                        new CatalogFiles(table.id(), kept, null, terms, after.size(), keysUnwrittenSince)));
+                        new CatalogFiles(table.id(), kept, null, terms, after.size(), keysUnwrittenSince)
+                                .leavingOut(header, leftOut)));
+    }
+
+    /** The columns that its files have only because the engine filled them with nulls. */
+    List<Column> leftOutOf(Schema schema) {
+        List<Long> ids = AppendSummary.notedOmissions(snapshots).toList();
+        return schema.columns().stream()
+                .filter(column -> ids.contains((long) column.id()))
+                .toList();
     }
 
     /** A flaw in a file that is only being offered is the client's mistake, not damage to the table. */

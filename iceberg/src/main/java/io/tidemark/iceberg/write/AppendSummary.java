@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotSummary;
 
 /**
@@ -20,13 +21,35 @@ import org.apache.iceberg.SnapshotSummary;
 record AppendSummary(Map<String, String> notes, boolean rebasesItself, boolean byEngine, boolean takesOfferedPlans) {
     private static final Pattern ROUTINE = Pattern.compile("(added|total|manifests)-.*|changed-partition-count"
             + "|entries-processed|partition-summaries-included|partitions\\..*|engine-(name|version)|iceberg-version"
-            + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)");
+            + "|app-(id|name)|spark\\.app\\..*|trino_(query_id|user)|tidemark\\.(read-at|left-out)");
     private static final String QUERY = "spark.sql.streaming.queryId";
     private static final String EPOCH = "spark.sql.streaming.epochId";
     private static final String FLINK_JOB = "flink.job-id";
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final Pattern CONNECT_OFFSETS = Pattern.compile("kafka\\.connect\\.(control\\.)?offsets\\..*");
     private static final int MAX_CHARACTERS = 4_096;
+
+    /** The instants of its own table that a statement's plan read, as our Spark extension notes them. */
+    static Stream<Long> notedReads(List<org.apache.iceberg.Snapshot> snapshots) {
+        return numbers(snapshots, "tidemark.read-at");
+    }
+
+    /** The ids of the columns that Spark filled with nulls, likewise. */
+    static Stream<Long> notedOmissions(List<org.apache.iceberg.Snapshot> snapshots) {
+        return numbers(snapshots, "tidemark.left-out");
+    }
+
+    private static Stream<Long> numbers(List<org.apache.iceberg.Snapshot> snapshots, String name) {
+        return snapshots.stream()
+                .flatMap(snapshot -> Stream.ofNullable(snapshot.summary().get(name)))
+                .flatMap(list -> Stream.of(list.split(",", -1)))
+                .map(text -> {
+                    if (!text.matches("[0-9]{1,18}")) {
+                        throw Updates.refuse("read the snapshot's property " + name, "it must list whole numbers");
+                    }
+                    return Long.valueOf(text);
+                });
+    }
 
     static AppendSummary of(List<org.apache.iceberg.Snapshot> snapshots) {
         Map<String, String> notes = new TreeMap<>();

@@ -195,7 +195,8 @@ public final class TableCommitter {
             server.fileRoom().require(files.data());
             Append.Prepared prepared = append.prepare(context, state.header(), state.spec(), files, sender);
             if (files.deletes().isEmpty()) {
-                new ReplacedValues(state, server.reader(state)).requireNoneLostByAddedFiles(prepared.files());
+                new ReplacedValues(state, server.reader(state))
+                        .requireNoneLostByAddedFiles(prepared.files(), append.leftOutOf(state.schema()));
             }
             if (append.rivals(state, files, sender).orElse(null) instanceof WritesSince rivals) {
                 commitUnlessKeysWritten(state, rivals, prepared, terms, sender.caller());

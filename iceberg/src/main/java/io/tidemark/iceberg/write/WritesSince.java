@@ -134,7 +134,8 @@ record WritesSince(TableState table, long readAt, boolean readWasSeen) {
         }
         return ErrorCode.INVALID.error("Cannot commit the append: since this client read the table, another writer "
                 + what
-                + ". Nothing was changed. Run the statement again. One that restores rows by time travel passes a minute later, or at once"
+                + ". Nothing was changed. Run the statement again, after REFRESH TABLE if Spark has cached the table."
+                + " One that restores rows by time travel passes a minute later, or at once"
                 + " if it reads the table `" + table.name() + "@INSTANT`.");
     }
 }
