@@ -1,6 +1,8 @@
+import copy
 import math
 import os
 import pathlib
+import shutil
 import struct
 
 import pandas
@@ -10,6 +12,7 @@ import pyarrow.parquet as pq
 from cluster import TableTest, call, rows_of
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.exceptions import BadRequestError
+from pyiceberg.io.pyarrow import parquet_files_to_data_files
 from pyiceberg.table import Table
 
 
@@ -95,3 +98,23 @@ class FollowedTest(TableTest):
                     self.assertEqual(self.ids("code = 100"), [2])
                     self.assertEqual(self.ids("code > 6"), [2, 3])
                     self.assertEqual(self.load().to_polars().filter(polars.col("code") > 50).collect().rows(), [(2, 100)])
+
+    def test_false_bounds_are_found_among_thousands_of_another_writers_files(self) -> None:
+        folder = pathlib.Path(os.environ["LAKE"], self.name)
+        folder.mkdir(parents=True)
+        rows = pa.table({"id": [0], "code": [1]})
+        pq.write_table(rows, folder / "true.parquet")
+        codes = pandas.DataFrame({"id": [1, 2, 3], "code": pandas.Categorical([5, 100, 7], categories=[5, 100, 7])})
+        codes.to_parquet(folder / "false.parquet", engine="fastparquet", index=False, stats=True)
+        files = [shutil.copyfile(folder / "true.parquet", folder / f"{number}.parquet") for number in range(4096)]
+        source = self.source(rows.schema)
+        true, false = parquet_files_to_data_files(source.io, source.metadata, [files[0].as_uri(), (folder / "false.parquet").as_uri()])
+        with source.transaction() as change, change.update_snapshot().fast_append() as append:
+            change.set_properties({"schema.name-mapping.default": source.schema().name_mapping.model_dump_json()})
+            for file in files:
+                entry = copy.deepcopy(true)
+                entry[1] = file.as_uri()
+                append.append_data_file(entry)
+            append.append_data_file(false)
+        self.follow()
+        self.assertEqual(self.ids("code = 100"), [2])

@@ -1,7 +1,6 @@
 """Spark's changelog with an end and no start is empty, with no error, once over 1,100 later commits have been made.
 
-All are retained.
---control makes 10 later commits.
+All are retained, and Spark has the table in its cache from another query. --control leaves that query out.
 """
 
 import time
@@ -12,7 +11,7 @@ from rig.engines import Spark
 
 def case(site):
     def changes():
-        spark.sql(f"CALL tm.system.create_changelog_view(table => 'default.t', changelog_view => 'changes', options => map('end-timestamp', '{end}'))")
+        spark.sql(f"CALL cached.system.create_changelog_view(table => 'default.t', changelog_view => 'changes', options => map('end-timestamp', '{end}'))")
         return sorted(int(row[0]) for row in spark.sql("SELECT id FROM changes"))
 
     node = site.node()
@@ -23,10 +22,12 @@ def case(site):
     time.sleep(0.5)
     end = int(time.time() * 1000)
     time.sleep(0.5)
-    for row in range(10 if CONTROL else 1120):
+    for row in range(1120):
         node.write("t", {"id": [100 + row]})
+    if not CONTROL:
+        spark.sql("DESCRIBE cached.default.t")
     got = attempt(changes)
-    return got == [1, 2] or (isinstance(got, str) and not CONTROL), f"expected [1, 2] or an error, got {got}"
+    return got == [1, 2] or "earlier-commits-are-not-listed" in got, f"expected [1, 2] or an error, got {got}"
 
 
 run(case)

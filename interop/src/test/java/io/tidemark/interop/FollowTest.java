@@ -923,18 +923,29 @@ class FollowTest {
                         .data(Stream.of(
                                         Float.NEGATIVE_INFINITY,
                                         -Float.MAX_VALUE,
+                                        Math.nextDown(7.038531e-26f),
+                                        7.038531e-26f,
+                                        Math.nextUp(7.038531e-26f),
                                         1f,
                                         Float.MAX_VALUE,
                                         Float.POSITIVE_INFINITY)
                                 .map(value -> new Object[] {value})
                                 .toList()))
+                .appendFile(new SourceFiles(source).data(List.<Object[]>of(new Object[] {-7.038531e-26f})))
                 .commit();
         cluster.client.follow(name, "rest", "db." + name, null);
         try (RESTCatalog tidemark = StockClients.connect(cluster.url(1), Map.of())) {
             Table old = tidemark.loadTable(TableIdentifier.of("default", name));
             source.updateSchema().updateColumn("w", Types.DoubleType.get()).commit();
             Table fresh = tidemark.loadTable(TableIdentifier.of("default", name));
-            for (Object literal : List.<Object>of(Float.MAX_VALUE, -Float.MAX_VALUE, 3.4028235e38, -3.4028235e38)) {
+            for (Object literal : List.<Object>of(
+                    Float.MAX_VALUE,
+                    -Float.MAX_VALUE,
+                    3.4028235e38,
+                    -3.4028235e38,
+                    7.038531e-26f,
+                    -7.038531e-26f,
+                    7.038531e-26)) {
                 Table table = literal instanceof Float ? old : fresh;
                 for (Expression filter : List.<Expression>of(
                         Expressions.equal("w", literal), Expressions.notEqual("w", literal),

@@ -303,6 +303,11 @@ class ManifestReadersTest extends WithJavaCatalog {
         cluster.command("import", "swapped", more.toString());
         assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(load("swapped"))))
                 .hasMessageContaining("taken by position");
+        for (RESTCatalog each : List.of(manifests, catalog)) {
+            Table table = each.loadTable(TableIdentifier.of("default", "swapped"));
+            assertThatThrownBy(() -> firstColumn(IcebergGenerics.read(table).caseInsensitive()))
+                    .hasMessageContaining("Not a struct type");
+        }
     }
 
     @Test

@@ -9,8 +9,10 @@ import java.util.SequencedCollection;
 
 /**
  * What the client of a load may read from the store, and so what must be written for it.
+ *
+ * @param ofChangelog its session has asked for the table's changelog
  */
-public record Audience(Manifests manifests, History history, Dialect dialect) {
+public record Audience(Manifests manifests, History history, Dialect dialect, boolean ofChangelog) {
     public static final Audience EXPORT = new Audience(Manifests.ALWAYS, History.NOT_READ, Dialect.PLAIN);
 
     private static final int LISTED_SNAPSHOTS = 100;
@@ -52,6 +54,14 @@ public record Audience(Manifests manifests, History history, Dialect dialect) {
             this.mostSnapshots = mostSnapshots;
             this.reach = reach;
         }
+    }
+
+    public Audience(Manifests manifests, History history, Dialect dialect) {
+        this(manifests, history, dialect, false);
+    }
+
+    public Audience readingAChangelog() {
+        return new Audience(manifests, history, dialect, true);
     }
 
     /** Iceberg Java and PyIceberg travel in time by the snapshot log. */

@@ -100,10 +100,10 @@ final class Filters {
         return unbound.literals() == null
                 || (type != TypeID.BINARY
                         && type != TypeID.FIXED
-                        && (type == TypeID.FLOAT
-                                || type == TypeID.DOUBLE
-                                || unbound.literals().stream()
-                                        .noneMatch(literal -> literal.value() instanceof Double)));
+                        && unbound.literals().stream()
+                                .noneMatch(literal -> type == TypeID.FLOAT || type == TypeID.DOUBLE
+                                        ? FloatComparisons.isMisread(literal.value())
+                                        : literal.value() instanceof Double));
     }
 
     /** Engines differ in how they round a value that the column cannot hold. Bytes that are not UTF-8 reach us replaced. */

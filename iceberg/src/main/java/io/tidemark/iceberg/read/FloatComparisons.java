@@ -16,6 +16,13 @@ record FloatComparisons(ClientSchemas schemas) {
     private static final Set<TypeID> FLOATING = Set.of(TypeID.FLOAT, TypeID.DOUBLE);
     /** The greatest float's text, which as a double lies beyond all floats. */
     private static final double GREATEST_AS_TEXT = Double.parseDouble(Float.toString(Float.MAX_VALUE));
+    /** The one float's text that rounds to the next float if it is read as a double first. */
+    private static final double ROUNDED_TWICE = 7.038531e-26;
+
+    /** Whether a client that knows the column as a float means another number by it than Iceberg would read. */
+    static boolean isMisread(Object literal) {
+        return literal instanceof Double number && Math.abs(number) == ROUNDED_TWICE;
+    }
 
     JsonNode mendedIn(JsonNode filter) {
         return PlanRequest.rewritten(filter, false, (predicate, _) -> mended(predicate));
@@ -33,6 +40,9 @@ record FloatComparisons(ClientSchemas schemas) {
         for (int sign : List.of(1, -1)) {
             if (types.equals(FLOATING) && has(predicate, sign * GREATEST_AS_TEXT)) {
                 mended = withGreatestFloat(mended, predicate.path("type").asText(), name, sign);
+            }
+            if (types.equals(FLOATING) && has(predicate, sign * ROUNDED_TWICE)) {
+                mended = withFloatsAround(mended, predicate, sign * ROUNDED_TWICE);
             }
         }
         return mended;
@@ -82,7 +92,39 @@ record FloatComparisons(ClientSchemas schemas) {
             misjudged = join("or", equal, beyond);
         }
         return type.startsWith(inward) || type.startsWith("not-")
-                ? join("and", predicate, Json.object().put("type", "not").set("child", misjudged))
+                ? without(predicate, misjudged)
                 : join("or", predicate, misjudged);
+    }
+
+    /** Likewise settles the two floats between which the literal lies. */
+    private static JsonNode withFloatsAround(JsonNode filter, JsonNode predicate, double literal) {
+        String name = predicate.get("term").asText();
+        JsonNode mended = filter;
+        for (float value : List.of(Float.parseFloat(Double.toString(literal)), (float) literal)) {
+            JsonNode equal = join(
+                    "and",
+                    test("eq", name).put("value", (double) value),
+                    test("eq", name).put("value", Math.nextUp((double) value)));
+            mended = holdsFor(value, predicate) ? join("or", mended, equal) : without(mended, equal);
+        }
+        return mended;
+    }
+
+    private static boolean holdsFor(float value, JsonNode predicate) {
+        List<Float> meant = PlanRequest.literalsOf(predicate)
+                .map(literal -> Float.valueOf(literal.asText()))
+                .toList();
+        return switch (predicate.path("type").asText()) {
+            case "lt" -> value < meant.getFirst();
+            case "lt-eq" -> value <= meant.getFirst();
+            case "gt" -> value > meant.getFirst();
+            case "gt-eq" -> value >= meant.getFirst();
+            case "eq", "in" -> meant.contains(value);
+            default -> !meant.contains(value);
+        };
+    }
+
+    private static JsonNode without(JsonNode filter, JsonNode excluded) {
+        return join("and", filter, Json.object().put("type", "not").set("child", excluded));
     }
 }

@@ -39,14 +39,14 @@ final class Lineage {
     /** Tells the id of an overwrite's mark, or of a compaction's resting place, from that of its barrier. */
     private static final long MARK_BIT = 1L << 61;
 
-    /** Each adds about 300 bytes to a load. */
+    /** For a session that has asked for no changelog yet. Each adds about 300 bytes to a load. */
     private static final int MOST_UNLISTED_COMMITS = 1_000;
 
     private final TableState state;
     private final MetadataFolder folder;
     private final boolean barriers;
     private final boolean restingPlaces;
-    private final boolean changelogs;
+    private final long unlistedCommits;
     private final Function<Snapshot, ManifestLists> listsOf;
     private final List<Listed> chain = new ArrayList<>();
     private final SnapshotTimes times = new SnapshotTimes();
@@ -58,7 +58,9 @@ final class Lineage {
         this.state = state;
         this.folder = folder;
         this.barriers = audience.readsIncrementally();
-        this.changelogs = barriers && audience.dialect().mayBeJava() && audience.history() != Audience.History.REFUSED;
+        boolean changelogs =
+                barriers && audience.dialect().mayBeJava() && audience.history() != Audience.History.REFUSED;
+        this.unlistedCommits = audience.ofChangelog() ? Long.MAX_VALUE : changelogs ? MOST_UNLISTED_COMMITS : 0;
         this.restingPlaces = audience.history() == Audience.History.LONG && audience.readsAddedFiles(state);
     }
 
@@ -127,7 +129,7 @@ final class Lineage {
     private void addUnlistedBefore(Snapshot oldest) {
         state.snapshots().headMap(oldest.instant(), false).descendingMap().values().stream()
                 .filter(earlier -> !earlier.compaction())
-                .limit(changelogs ? MOST_UNLISTED_COMMITS : 0)
+                .limit(unlistedCommits)
                 .map(earlier -> SnapshotIds.served(state, earlier))
                 .toList()
                 .reversed()

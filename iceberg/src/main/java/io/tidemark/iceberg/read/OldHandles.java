@@ -1,5 +1,7 @@
 package io.tidemark.iceberg.read;
 
+import static io.tidemark.format.parquet.write.StoredTypes.NO_FIELD_ID;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.core.CacheKey;
 import io.tidemark.core.ErrorCode;
@@ -22,8 +24,6 @@ import java.util.Map;
  * column has no field id and a name that only this table's mapping knows. Another such file stops a handle that would read a later one's snapshot.
  */
 record OldHandles(Storage context, TableState state) {
-    private static final int NO_FIELD_ID = -1;
-
     private record HadForerunner(TablePaths origin) implements CacheKey {}
 
     /** Empty if every handle that can have sent the request has the planned rows. */

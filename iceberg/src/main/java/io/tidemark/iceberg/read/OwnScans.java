@@ -1,6 +1,7 @@
 package io.tidemark.iceberg.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
@@ -206,8 +207,24 @@ record OwnScans(Planning planning, CatalogTable table) implements ScanSource {
 
         @Override
         public Page page() {
-            return new Page(scans.tasksOf(this), stop, _ -> false);
+            return new Page(
+                    Stream.concat(scans.stopsBefore(this), scans.tasksOf(this).stream())
+                            .toList(),
+                    stop,
+                    _ -> false);
         }
+    }
+
+    /** Each page has its own, since a client may read any of them first. */
+    private Stream<Task> stopsBefore(Files part) {
+        if (planning.dialect() != Dialect.JAVA
+                || new SnapshotFiles(planning.context(), table, part.snapshot, planning.dialect(), part.copied)
+                        .asInspectedToday(part.files)
+                        .noneMatch(file -> file.source().binding().displaced() && !part.copied.contains(file.id()))) {
+            return Stream.empty();
+        }
+        MetadataFolder folder = SnapshotFiles.folderOf(planning.context(), table, part.snapshot.timeMillis());
+        return Stream.of(new Task(PositionalReaders.stopIn(folder, state().schema()), List.of(), BooleanNode.TRUE));
     }
 
     private List<Task> tasksOf(Files part) {

@@ -92,29 +92,21 @@ record SourceManifests(Storage context, TableState follower, TableMetadata metad
                 .map(file -> new Planned(withSize(file.copyWithoutStats()), List.of(), false));
     }
 
-    /**
-     * The files whose writer is known to give false bounds, whatever theirs say. One writer's files are alike, so in a
-     * large table each manifest's first file speaks for the others.
-     */
+    /** The files whose writer is known to give false bounds, whatever theirs say. Only its footer names a file's writer. */
     Stream<DataFile> ofCarelessWriters(Predicate<DataFile> careless) {
-        boolean few = follower.files().live().files() <= Substitutes.MOST_JUDGED_FILES
-                && filesOf(scan.snapshot(), io) <= Substitutes.MOST_JUDGED_FILES;
         return eachOf(
                 scan.snapshot().dataManifests(io),
                 manifest -> context.cache()
                         .get(
                                 new WriterKey(
                                         follower.paths(), comparedAt(), manifest.path(), metadata.currentSchemaId()),
-                                () -> few || !passing(manifest, 1, careless).isEmpty()
-                                        ? passing(manifest, Long.MAX_VALUE, careless)
-                                        : List.<DataFile>of(),
+                                () -> passing(manifest, careless),
                                 files -> (long) BYTES_PER_FILE * files.size()));
     }
 
-    private List<DataFile> passing(ManifestFile manifest, long first, Predicate<DataFile> test) {
+    private List<DataFile> passing(ManifestFile manifest, Predicate<DataFile> test) {
         try (ManifestReader<DataFile> entries = dataIn(manifest)) {
             List<DataFile> files = StreamSupport.stream(entries.spliterator(), false)
-                    .limit(first)
                     .map(DataFile::copyWithoutStats)
                     .toList();
             return context

@@ -14,6 +14,7 @@ import io.tidemark.engine.commit.ReportedCommit;
 import io.tidemark.engine.plan.RowFiles;
 import io.tidemark.iceberg.metadata.Json;
 import io.tidemark.iceberg.metadata.ServedProperties;
+import io.tidemark.iceberg.read.Audience;
 import io.tidemark.iceberg.read.CatalogTable;
 import io.tidemark.iceberg.read.Dialect;
 import io.tidemark.iceberg.read.EarlySettling;
@@ -47,6 +48,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.util.JsonUtil;
@@ -64,6 +66,11 @@ public final class IcebergCatalog {
 
     /** In the summary of a commit, or the report of a scan. */
     private static final Pattern BY_SPARK = Pattern.compile("\"engine-name\"\\s*:\\s*\"spark\"|\"spark\\.app\\.id\"");
+
+    /** Spark looks for a table of this name before it loads the one whose changelog it wants. */
+    private static final Pattern CHANGELOG = Pattern.compile("(?i)([^;]+)%1F([^/;]+)/tables/changes");
+
+    private static final long BYTES_PER_BARRIER = 2 << 10;
 
     private static final Set<String> OTHER_ROUTES = Set.of("GET /v1/config", "POST /imports", "POST /exports");
 
@@ -259,6 +266,11 @@ public final class IcebergCatalog {
             return unsupported(method, path);
         }
         Identifier id = parsed.id();
+        Matcher changelog = CHANGELOG.matcher(path);
+        if (method.equals("GET") && changelog.matches()) {
+            return Reply.error(noSuchTable(id))
+                    .withCookie(Cookies.beforeChangelog(MOUNT + changelog.group(1) + "/tables/" + changelog.group(2)));
+        }
         if (!namespaces.exists(id.namespace())) {
             return parsed.table() != null && method.equals("GET")
                     ? Reply.error(noSuchTable(id))
@@ -467,7 +479,13 @@ public final class IcebergCatalog {
         if (occasion != Occasion.COMMIT && call.client != ClientKind.WRITER) {
             earlySettling.beforeLoad(table);
         }
-        TableLoader.Loaded loaded = loader.load(server, table, call.client.audience(call.dialect, occasion));
+        Audience audience = call.client.audience(call.dialect, occasion);
+        if (occasion != Occasion.COMMIT && Cookies.of(call.headers).announceAChangelog()) {
+            call.memory.accept(BYTES_PER_BARRIER
+                    * CatalogTable.open(server, table).state().snapshots().size());
+            audience = audience.readingAChangelog();
+        }
+        TableLoader.Loaded loaded = loader.load(server, table, audience);
         boolean needsPlans = call.client == ClientKind.MANIFESTS
                 && call.dialect == Dialect.JAVA
                 && occasion == Occasion.OPEN

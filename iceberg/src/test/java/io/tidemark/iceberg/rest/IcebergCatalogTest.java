@@ -31,6 +31,9 @@ import io.tidemark.timeline.state.TableState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +134,41 @@ class IcebergCatalogTest {
         assertThat(plan.status()).isEqualTo(400);
         assertThat(plan.body()).asString().contains("'at'", "nanoseconds", "0.1.0");
         assertThat(manifestsOf("mixed")).isNotEmpty().noneMatch(this::exists);
+    }
+
+    @Test
+    void aSessionThatAsksForAChangelogGetsABarrierAsOldAsTheFirstCommit() {
+        List<ColumnDefinition> columns = List.of(new ColumnDefinition("id", "long", false));
+        TableState table =
+                server.createTable(new TableDefinition("t", Schemas.create(columns, List.of()), Retention.DEFAULT));
+        Function<Long, Object> write = id -> {
+            String part = new PartWriter(store, scheduler)
+                    .write(
+                            table.spec(),
+                            PartKind.ROWS,
+                            List.<Object[]>of(new Object[] {id}).iterator());
+            return server.execute("t", new Commit("rows-" + id, List.of(part), List.of(), false));
+        };
+        scheduler.map(LongStream.range(0, 1200).boxed().toList(), 32, write::apply);
+        long first = server.table("t").snapshots().firstEntry().getValue().timeMillis();
+
+        Reply missing = get("/v1/namespaces/default%1Ft/tables/changes", Map.of(), "");
+        assertThat(missing.status()).isEqualTo(404);
+        String path = "/v1/namespaces/default/tables/t";
+        String cookies = missing.cookies().stream()
+                .filter(cookie -> cookie.endsWith("; Path=/iceberg" + path))
+                .collect(Collectors.joining("; "));
+        Reply loaded = catalog.handle(
+                "GET",
+                path,
+                Map.of("snapshots", "all"),
+                Map.of("x-client-version", "Apache Iceberg 1.12.0", "cookie", cookies),
+                new byte[0],
+                Caller.PRESENT,
+                _ -> {},
+                new Owner(policy));
+        assertThat(jsonOf(loaded).at("/metadata/snapshots/0/timestamp-ms").asLong())
+                .isEqualTo(first);
     }
 
     @Test

@@ -23,6 +23,9 @@ import org.apache.parquet.format.UUIDType;
 
 /** How a table's columns are declared in a file: as Iceberg's specification asks, with field ids. */
 public final class StoredTypes {
+    /** The id of a column that is written with none. */
+    public static final int NO_FIELD_ID = -1;
+
     private static final int MAX_INT_DIGITS = 9;
     private static final int MAX_LONG_DIGITS = 18;
 
@@ -37,8 +40,10 @@ public final class StoredTypes {
 
     private static void add(Column column, String name, List<SchemaElement> elements) {
         SchemaElement element = new SchemaElement(name)
-                .setField_id(column.id())
                 .setRepetition_type(column.required() ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL);
+        if (column.id() != NO_FIELD_ID) {
+            element.setField_id(column.id());
+        }
         elements.add(element);
         Type type = column.type();
         if (type instanceof Type.Struct struct) {
