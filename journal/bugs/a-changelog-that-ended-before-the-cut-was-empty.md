@@ -13,3 +13,7 @@ One barrier at the first commit's time looked enough. But Spark also reads nothi
 **The cost.** By arithmetic, up to 300 KB more in a Java client's load of a busy table, unless it has `warehouse=writers`.
 
 **The test** is `IncrementalReadTest.aChangelogThatEndsAtAnUnlistedCommitFailsAndIsNotEmpty`. Its neighbour expected the search for such a time to fail, and now expects the read from there to.
+
+**A changelog does announce itself.** A recording showed that Spark first asks for the table `changes` in the namespace `default.t`, and loads `t` only after the 404. That reply now sets a cookie for ten minutes, under which a load has a barrier for every retained commit. Only such sessions pay, with about 300 bytes for each commit. The test is `IcebergCatalogTest.aSessionThatAsksForAChangelogGetsABarrierAsOldAsTheFirstCommit`.
+
+If Spark has cached the table for another query, it sends that first request and nothing else, as the recording shows, and `caveats/23` now does. A changelog of the latest commits sends the same, and must not be refused. Barriers for all commits in every load would mend it, at about 7 MB for each load and commit of the customer's table. We did not try that.

@@ -12,4 +12,5 @@
 
 **The test** is `ManifestReadersTest.aFloatIsFoundThoughItsShortestTextIsAnotherNumberAsADouble`.
 
-**The widened column** had the fault, as `FollowTest.theGreatestFloatMeansWhatTheClientsSchemaSaysOnceItsColumnIsWidened` showed. The request does not say which type its client knows, so the filter that goes back lets the client decide. `x = m AND x = n`, with two doubles that round to the greatest float, holds for that float and for no double. `FloatComparisons` adds such conditions. `7.038531e-26` is still rounded twice there.
+**The widened column** had the fault, as `FollowTest.theGreatestFloatMeansWhatTheClientsSchemaSaysOnceItsColumnIsWidened` showed. The request does not say which type its client knows, so the filter that goes back lets the client decide. `x = m AND x = n`, with two doubles that round to the greatest float, holds for that float and for no double. `FloatComparisons` adds such conditions.
+It does the same for the two floats around `7.038531e-26`, which that test then showed to be missed too. That one literal no longer rules out files or uses an index.

@@ -19,3 +19,5 @@ For a followed table, `SourceStatistics` finds the files. fastparquet writes no 
 Marking them at take-in would have been free. It lost because tables that are followed already have no marks, and each filtered plan would wait for the follower.
 
 Above 4,096 files, each manifest's first file speaks for the others, so one such file among another writer's goes unnoticed there. So does any for a client that reads a source's manifests. The test is `test_false_bounds_hide_no_row`.
+
+**No file speaks for another any more** (`caveats/72`). A server reads every footer of the manifests that a plan with a literal needs, if the source has a name mapping. That costs two small reads for each file, once for each server and manifest, so by arithmetic minutes for the first such plan of millions of files. The test is `test_false_bounds_are_found_among_thousands_of_another_writers_files`.

@@ -15,3 +15,5 @@ Outside tests found these, and they are open. For each wrong answer there is a s
 **An attempt that failed.** One task that Polars cannot read makes it leave the whole scan to PyIceberg. That would stop the old handle, and spare the filter of `iceberg/32` its error. We tried it by adding such a task in the client. Polars then had the fault of `iceberg/70`, and gave 10 rows of 20. So it trades an error, or a rare wrong answer, for a more common one.
 
 The errors of [`iceberg/40`](a-scheduled-spark-stream-ends-after-the-retention.md) and [`iceberg/42`](flink-fails-on-a-decimal-literal.md) arise from an offset and a filter that stay in the client.
+
+**A second attempt for Polars' old handles.** Polars fails on a file whose partition spec its handle lacks, but only for columns that some spec partitions by identity. We gave a handle such a spec in the client. A filter that works today then failed with `unsupported type change`, since such columns cannot also have the schema that spares Polars the missing bounds. So it would break filters in order to stop old handles.

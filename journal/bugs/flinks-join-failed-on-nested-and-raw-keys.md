@@ -1,0 +1,14 @@
+# Flink's lookup join failed on nested keys and on text that is not UTF-8
+
+**Found by** earlier reviews, which listed both among the known issues.
+
+**How it showed.** A job failed if its join also compared a list, a map or a row, or met a key whose bytes are not UTF-8.
+
+**The cause.** The connector compares keys as text, and had none for these. The server also refused such bytes in a condition on text.
+
+**The fix.** A nested key is spelt part by part, and a map in the order of its keys. Flink's own `=` is not of one mind: in our run, null and NaN equalled themselves in an array and not as a map's values, and `-0.0` differed from `0.0` in both. We take the array's rule everywhere.
+The server takes any bytes for text. JSON shows all such bytes alike, so each such key gets a lookup of its own, and the index decides. If the index is not on that plain column and a row may match, the job still fails.
+
+**The cost.** One request for each key that is not UTF-8.
+
+**The tests** are `KeyTextsTest` and `TextThatIsNotUtf8Test`.

@@ -1,0 +1,13 @@
+# Python's client refused values of NumPy and pandas
+
+**Found by** an outside test of clients, which saw it once.
+
+**How it showed.** A condition raised an error for `pandas.NA`, for a `numpy.datetime64` of a unit above a second, and for a row given as a series. `pandas.NaT` was worse, and found the text `NaT`.
+
+**The cause.** The client left all foreign values to Arrow, which knows none of these. `NaT` passes for a date.
+
+**The fix.** Missing values are null, a `datetime64` is spelt by NumPy itself, and any iterable is a list. A day is a date, so a timestamp column refuses it, as it does Python's own `date`.
+
+**The cost.** None. The client imports neither library.
+
+**The test** is `test_conditions_take_the_values_of_data_frames`.
