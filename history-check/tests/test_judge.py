@@ -229,6 +229,19 @@ class JudgeTest(unittest.TestCase):
             blamed = "lacks the columns" in str(sample.verdict().violations)
             self.assertEqual(blamed, fate in ("replaced", "refused"), fate)
 
+    def test_a_refusal_is_judged_by_the_parts_of_its_own_try(self) -> None:
+        for first, refused, honest in ("wide", "narrow", True), ("narrow", "wide", False):
+            sample = with_all_columns()
+            for part in (first, refused):
+                sample.upload(part, [list(sample.calls["upload held"].request["rows"][0])])
+            sample.calls["upload wide"].request["columns"] = [*sample.calls["upload held"].request["columns"], "weight"]
+            sample.calls["upload held"].request["rows"][0][len(HELD)] = 1.5
+            sample.commit("first try", "r7", [first], {}, 0)
+            refusal = {"error": "invalid", "message": "The input lacks the columns [weight]"}
+            sample.commit("second try", "r7", [refused], refusal, 400)
+            with self.subTest(refused):
+                self.assertEqual("lacks the columns" not in str(sample.verdict().violations), honest)
+
     def test_nulls_in_a_try_that_cannot_have_committed_excuse_no_wipe(self) -> None:
         sample = with_all_columns()
         held = sample.calls["upload held"].request["rows"][0]

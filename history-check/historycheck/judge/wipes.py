@@ -22,10 +22,12 @@ def refusals_to_wipe(key: list[str], calls: list[Call], commits: list[Commit]) -
             for row in part["rows"]:
                 sent.setdefault(_key_of(key, part, row), []).append((commit, () if part["kind"] == "deletes" else row))
     owners = {call.line: commit for commit in commits for call in commit.attempts}
+    contents = {call.reply["part"]: call.request for call in calls if call.kind == "upload" and call.ok}
 
     def has_ground(call: Call) -> bool:
         own = owners.get(call.line)
-        parts = own.parts if own else [call.request] if call.kind == "upload" else []
+        names = call.request.get("parts", []) + call.request.get("files", [])
+        parts = [contents[name] for name in names] if own else [call.request] if call.kind == "upload" else []
         return any(
             _has_more(rival, part)
             for part in parts
