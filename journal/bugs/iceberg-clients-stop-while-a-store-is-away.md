@@ -9,3 +9,5 @@ Such a name now gets a number until its store is in use. The names of lists, and
 **Cost.** Lists and delete files are written again whenever a store goes or comes back. A store counts as away only after 10 s, and until then a load may still get `unavailable`. A plan's copy of a data file still has a fixed name.
 
 The test is `MetadataPlacementTest`.
+
+**It came back.** A later check of stored manifests listed the table's folder at each load, and a listing needs every store. The test above does not load a table, so only a full run of the outside scripts showed it. While a store is away, that check now reads each manifest instead. The test is `ListCheckTest`.

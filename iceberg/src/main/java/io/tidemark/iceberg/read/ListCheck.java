@@ -8,6 +8,7 @@ import io.tidemark.iceberg.metadata.Manifest;
 import io.tidemark.iceberg.metadata.MetadataFolder;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
+import io.tidemark.store.health.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,10 @@ record ListCheck(Storage context, TablePaths table, MetadataFolder folder, boole
         }
 
         synchronized @Nullable ObjectInfo find(String path) {
+            // A listing needs every store, and only saves reads.
+            if (store.health().standings().contains(Standing.AWAY)) {
+                return null;
+            }
             if (byPath == null) {
                 byPath = store.list(table.iceberg(), Integer.MAX_VALUE).stream()
                         .collect(Collectors.toMap(
