@@ -52,7 +52,9 @@ I looked for a way with one round trip and found none. An acknowledgement needs 
 
 **Cost.** On MinIO at feature level 5 a slot takes three puts in turn, where it took two side by side, and the log takes half as much room again between trims. Other stores are written as before.
 
-**What is left.** A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
+I first left a successor's hole for the next trim to fill. A tester of the fix showed that the runbook's step for a lost slot then deleted the hole's only copy. Each term now fills it once the lock has gone (`aHoleIsFilledOnceItsLockHasGone`).
+
+**What is left.** That tester also stopped commits for 26 s with a second stalled put, which waits for the first one's lock. A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
 
 **Tests.** `StalledPutTest`, `WrappersTest.aListingAnswersForANameThatAStalledPutHasLocked`, and a quarter of the random seeds. The mutations are `one-hole`, `hole-won` and `hole-filled`.
 The oracle had refused any slot after one with only a copy. It now allows one that is marked, checks what lands in it, and refuses a second.

@@ -50,6 +50,22 @@ class StalledPutTest {
     }
 
     @Test
+    void aHoleIsFilledOnceItsLockHasGone() {
+        tell(story -> {
+            Stall stall = new Stall(story);
+            stall.sequencer.process().pause();
+            story.outcomeOf(commit(story, stall.other, 3));
+
+            stall.puts.stream().skip(1).forEach(Hold::release);
+            story.client.process().sleep(Duration.ofSeconds(3));
+
+            assertThat(story.cluster.stores(stall.slot)).isTrue();
+            stall.sequencer.process().resume();
+            stall.end();
+        });
+    }
+
+    @Test
     void aClaimedSlotIsNotPassed() {
         tell(story -> {
             Machine first = story.cluster.sequencer();

@@ -133,6 +133,9 @@ final class SlotWriter {
             }
             awaitWitnesses.forEach(Runnable::run);
         }
+        if (mayBeAHole || (lastPutNanos.isEmpty() && stalled.mayFollow(next.state()))) {
+            scheduler.start(this::fillHoles);
+        }
         lastPutNanos = OptionalLong.of(putNanos);
         lastEndNanos = OptionalLong.of(scheduler.nanoTime());
         return true;
@@ -146,6 +149,17 @@ final class SlotWriter {
                         .filter(_ -> !scheduler.awaitDone(scheduler.start(() -> stalled.awaitUnlocked(slot)), OVERDUE))
                         .filter(batch -> stalled.decideByCopy(slot, batch))
                         .isPresent();
+    }
+
+    /** It waits for the lock with a read, since a put that waited might land after a trim. */
+    private void fillHoles() {
+        persistently(() -> {
+            for (long hole : stalled.holes()) {
+                stalled.awaitUnlocked(hole);
+                stalled.fillHolesThrough(hole);
+            }
+            return Optional.of(true);
+        });
     }
 
     /** No commit fails for it, since it only saves a successor time. */
