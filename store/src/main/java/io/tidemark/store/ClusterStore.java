@@ -83,18 +83,19 @@ public final class ClusterStore implements ObjectStore {
         uploads = config.uploads().isEmpty() ? data : holdingTables.subList(data.size(), holdingTables.size());
         main = members.get(0);
         log = config.log() == null ? main : members.get(members.size() - 1);
+        retirements = new Retirements(config, stores, checkClaim, this::noteRetired, scheduler);
         health = new ClusterHealth(
                 scheduler,
                 members,
                 List.of(data, uploads),
                 uploads.size() == 1 ? List.of(main, log, uploads.get(0)) : List.of(main, log),
                 this::named,
-                this::holder);
+                this::holder,
+                retirements::requireKnown);
         imports = new ImportSources(config, stores);
         ingestHosts = Stream.concat(Stream.of(log), uploads.stream())
                 .flatMap(store -> remoteHostOf(store).stream())
                 .collect(Collectors.toSet());
-        retirements = new Retirements(config, stores, checkClaim, this::noteRetired, scheduler);
     }
 
     private void noteRetired(URI address) {

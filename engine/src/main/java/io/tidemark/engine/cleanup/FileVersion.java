@@ -17,6 +17,8 @@ public record FileVersion(
     static final int FEATURE_LEVEL = 5;
     public static final int UNREAD_FOOTER = 0;
 
+    private static final long NO_SIZE = -1;
+
     public static FileVersion of(ParquetSource file) {
         return new FileVersion(pathOf(file.location()), file.etag(), file.size(), file.footerChecksum(), file.digest());
     }
@@ -24,6 +26,15 @@ public record FileVersion(
     /** Its footer is not read, so any other ETag will leave it in doubt. */
     public static FileVersion asListed(ObjectInfo file) {
         return new FileVersion(pathOf(file.location()), file.etag(), file.size(), UNREAD_FOOTER, null);
+    }
+
+    /** Says that the rows of this path were given up, whatever other versions it has. */
+    public static FileVersion givenUp(String location) {
+        return new FileVersion(pathOf(location), null, NO_SIZE, UNREAD_FOOTER, null);
+    }
+
+    public boolean marksALoss() {
+        return size == NO_SIZE;
     }
 
     public static long pathOf(String location) {

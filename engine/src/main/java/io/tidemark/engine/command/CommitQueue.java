@@ -56,11 +56,11 @@ public final class CommitQueue {
 
     /** Empty, and queues nothing, if the table's columns are no longer these or the commit's own watch has news. */
     public synchronized Optional<CompletableFuture<Outcome>> add(
-            Committed change, List<OfferedPart> parts, Schema schema, @Nullable Watch own) {
+            Committed change, List<OfferedPart> parts, Schema schema, @Nullable Watch own, Runnable premise) {
         if (!term.state().schema().equals(schema) || (own != null && !own.unseen.isEmpty())) {
             return Optional.empty();
         }
-        CompletableFuture<Outcome> outcome = term.sequencer().submit(change, Duration.ZERO);
+        CompletableFuture<Outcome> outcome = term.sequencer().submit(change, Duration.ZERO, premise);
         undecided.add(new Queued(parts, outcome));
         watches.forEach(watch -> watch.unseen.addAll(parts));
         var unused = outcome.whenComplete((_, _) -> forgetDecided());

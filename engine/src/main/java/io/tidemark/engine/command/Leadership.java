@@ -28,6 +28,7 @@ public record Leadership(
         TableJobs jobs,
         ReadPins readPins,
         Follower follower,
+        AbsentStores absentStores,
         AlterationGate alterations,
         CommitCopies commitCopies,
         CommitQueue commitQueue,
@@ -53,7 +54,8 @@ public record Leadership(
         builds.start();
         indexes.start();
         jobs.start();
-        new AbsentStores(term, follower::retake).start();
+        AbsentStores absentStores = new AbsentStores(term, follower::retake);
+        absentStores.start();
         ReadPins readPins = new ReadPins(term);
         readPins.start();
 
@@ -67,6 +69,7 @@ public record Leadership(
                 jobs,
                 readPins,
                 follower,
+                absentStores,
                 new AlterationGate(term),
                 new CommitCopies(term.state().leader().epoch()),
                 new CommitQueue(term),

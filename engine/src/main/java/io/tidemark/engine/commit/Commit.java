@@ -11,6 +11,7 @@ import io.tidemark.engine.receipts.PastRequests;
 import io.tidemark.engine.receipts.TakenFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.CommitRejected;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Outcome;
@@ -135,6 +136,7 @@ public record Commit(
         term.sequencer().expectChange();
         Ledger.Claim claim = idAlone;
         Schema schema = term.state().schema();
+        RetiredStores retired = RetiredStores.of(term.node().store().health());
         Committed committed;
         WipeGuard guard;
         // A copy that has lost the race to another need not read on.
@@ -157,7 +159,7 @@ public record Commit(
             return reject(term, schema, claim, copy, unusable);
         }
         try {
-            Outcome outcome = new StagedCommit(term, committed, guard).record();
+            Outcome outcome = new StagedCommit(term, committed, guard, retired).record();
             if (outcome.recorded()) {
                 ifRecorded.run();
             }

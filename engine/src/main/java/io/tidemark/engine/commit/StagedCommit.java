@@ -7,6 +7,7 @@ import io.tidemark.engine.job.Job;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.store.Locations;
+import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.change.FilesStaged;
 import io.tidemark.timeline.change.StagedParts;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Records a commit of many files in small steps, so that it holds no other commit up. */
-record StagedCommit(Term term, Committed whole, WipeGuard guard) {
+record StagedCommit(Term term, Committed whole, WipeGuard guard, RetiredStores retired) {
     private static final int PAGES_PER_BATCH = 4;
 
     /** Each later commit of files reads a page of each run of receipts, so fewer go into the state. */
@@ -36,7 +37,7 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard) {
         if (whole.parts().size() <= pageFiles
                 || term.state().header().level() < FilePage.FEATURE_LEVEL
                 || whole.parts().stream().anyMatch(part -> !part.entries().isEmpty())) {
-            return guard.record(whole);
+            return guard.record(whole, retired);
         }
         try (Job job = Job.pinned(term, Pin.Kind.CLEAN, Duration.ZERO)) {
             try {
@@ -56,15 +57,17 @@ record StagedCommit(Term term, Committed whole, WipeGuard guard) {
         // Cleanup looks only in the state for the receipts of the files that it may delete.
         if (files.size() <= MOST_PAGES_OF_RECEIPTS * pageFiles
                 || !files.stream().allMatch(Locations::isUri)) {
-            return guard.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)));
+            return guard.record(whole.with(new StagedParts(job.pin(), pages.size(), null, null)), retired);
         }
         List<ReceiptKey> keys =
                 files.stream().map(ReceiptKey::of).sorted(ReceiptKey.ORDER).toList();
-        return guard.record(whole.with(new StagedParts(
-                job.pin(),
-                pages.size(),
-                new ReceiptArchiver(term).storeAhead(job, keys),
-                key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)));
+        return guard.record(
+                whole.with(new StagedParts(
+                        job.pin(),
+                        pages.size(),
+                        new ReceiptArchiver(term).storeAhead(job, keys),
+                        key -> Collections.binarySearch(keys, key, ReceiptKey.ORDER) >= 0)),
+                retired);
     }
 
     private void stage(Job job, List<List<DataFile>> pages) {

@@ -11,6 +11,7 @@ import io.tidemark.format.part.OfferedPart;
 import io.tidemark.format.part.Part;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.Committed;
 import io.tidemark.timeline.log.Outcome;
 import io.tidemark.timeline.state.TableHeader;
@@ -36,29 +37,31 @@ record WipeGuard(
         @Nullable Long keysUnwrittenSince) {
     private static final long MOST_BYTES_OF_KEYS = Math.max(128 << 20, HeapGate.CAPACITY);
 
-    Outcome record(Committed change) {
+    /** @param retired before the parts were read */
+    Outcome record(Committed change, RetiredStores retired) {
         Long since = keysUnwrittenSince;
         if (since == null) {
-            return record(change, null);
+            return record(change, retired, null);
         }
         long keys = parts.stream()
                 .mapToLong(offer -> offer.part().keys() instanceof KeysRef set ? set.count() : 0)
                 .sum();
         long bytes = 2 * keys * Long.BYTES;
         if (bytes > MOST_BYTES_OF_KEYS) {
-            return record(change.with(change.terms().withNoWriteAfter(since)), null);
+            return record(change.with(change.terms().withNoWriteAfter(since)), retired, null);
         }
         return HeapGate.during(
                 leader.term().scheduler(),
                 bytes,
                 "the keys of an append",
-                () -> record(change, new UnwrittenKeys(leader, parts, since)));
+                () -> record(change, retired, new UnwrittenKeys(leader, parts, since)));
     }
 
-    private Outcome record(Committed change, @Nullable UnwrittenKeys unwritten) {
+    private Outcome record(Committed change, RetiredStores retired, @Nullable UnwrittenKeys unwritten) {
         Term term = leader.term();
         if (!loadedUnder.keyed()) {
-            return term.record(change);
+            retired.stores().learnOfRetirements();
+            return term.record(change, retired::requireNoMore);
         }
         Optional<CompletableFuture<Outcome>> queued;
         do {
@@ -67,16 +70,22 @@ record WipeGuard(
             parts.forEach(part -> part.omissions()
                     .addToAllRows(columns.subList(loadedUnder.columns().size(), columns.size())));
             queued = change.firstImport() || OpenFields.sparseRows(table, parts) == 0
-                    ? (unwritten == null ? queue(change, table, null) : searchAndQueue(change, table, null, unwritten))
+                    ? (unwritten == null
+                            ? queue(change, retired, table, null)
+                            : searchAndQueue(change, retired, table, null, unwritten))
                     : ReplacedValues.withOpenFields(
-                            term.node(), table, parts, open -> searchAndQueue(change, table, open, unwritten));
+                            term.node(), table, parts, open -> searchAndQueue(change, retired, table, open, unwritten));
         } while (queued.isEmpty());
         return term.scheduler().await(queued.get());
     }
 
     /** Empty if the table has gained a column. */
     private Optional<CompletableFuture<Outcome>> searchAndQueue(
-            Committed change, TableHeader table, @Nullable OpenFields open, @Nullable UnwrittenKeys unwritten) {
+            Committed change,
+            RetiredStores retired,
+            TableHeader table,
+            @Nullable OpenFields open,
+            @Nullable UnwrittenKeys unwritten) {
         try (CommitQueue.Watch watch = leader.commitQueue().watch()) {
             if (open != null) {
                 TableReader reader = leader.reader().get();
@@ -91,15 +100,16 @@ record WipeGuard(
                 Committed checked = unwritten == null
                         ? change
                         : change.with(change.terms().withKeysComparedThrough(unwritten.require(rivals)));
-                queued = queue(checked, table, watch);
+                queued = queue(checked, retired, table, watch);
             } while (queued.isEmpty() && leader.term().state().schema().equals(table.schema()));
             return queued;
         }
     }
 
     private Optional<CompletableFuture<Outcome>> queue(
-            Committed change, TableHeader table, CommitQueue.@Nullable Watch watch) {
-        return leader.commitQueue().add(change, parts, table.schema(), watch);
+            Committed change, RetiredStores retired, TableHeader table, CommitQueue.@Nullable Watch watch) {
+        retired.stores().learnOfRetirements();
+        return leader.commitQueue().add(change, parts, table.schema(), watch, retired::requireNoMore);
     }
 
     /** The kept hashes clear most rivals with no request, so that the check catches up with a busy table. */

@@ -176,7 +176,6 @@ public final class Compaction {
         if (!job.snapshot().schema().keyed() && lastDeletionIn(term.state(), ids) < job.pin()) {
             return record(
                     job,
-                    effort,
                     new Compacted(
                             job.pin(),
                             ids,
@@ -209,7 +208,6 @@ public final class Compaction {
                             .vector();
             return record(
                     job,
-                    effort,
                     new Compacted(
                             job.pin(),
                             ids,
@@ -230,9 +228,9 @@ public final class Compaction {
     }
 
     /** Returns false if a new index or a deletion has come between. */
-    private boolean record(Job job, Effort effort, Compacted change) {
+    private boolean record(Job job, Compacted change) {
         try {
-            job.await(term.sequencer().submit(change, effort.patience()));
+            job.await(job.submit(change));
             return true;
         } catch (TidemarkException e) {
             if (e.code() == ErrorCode.REFUSED

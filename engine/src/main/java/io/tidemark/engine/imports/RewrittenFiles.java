@@ -32,7 +32,13 @@ record RewrittenFiles(Storage node, TableState table) {
         Map<Long, ObjectInfo> doubted = new HashMap<>();
         taken.values().forEach(file -> doubted.put(FileVersion.pathOf(file.location()), file));
         Map<Long, FileVersion> others = new TreeMap<>();
+        Map<Long, ObjectInfo> all = Map.copyOf(doubted);
         Consumer<FileVersion> compare = then -> {
+            if (then.marksALoss() && all.get(then.path()) instanceof ObjectInfo back) {
+                throw ErrorCode.INVALID.error("Cannot import " + back.location() + ": table '" + table.name()
+                        + "' gave it up as lost, and a path is taken only once. To add its rows, give it a new name."
+                        + " Otherwise move it out of the folder.");
+            }
             if (doubted.get(then.path()) instanceof ObjectInfo now) {
                 if (now.etag().equals(then.etag()) && now.size() == then.size()) {
                     doubted.remove(then.path());

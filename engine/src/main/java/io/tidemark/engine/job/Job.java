@@ -8,6 +8,7 @@ import io.tidemark.engine.cluster.dispatch.TaskGroup;
 import io.tidemark.engine.cluster.rpc.Result;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.Task;
+import io.tidemark.store.health.RetiredStores;
 import io.tidemark.timeline.change.Change;
 import io.tidemark.timeline.change.PinEnded;
 import io.tidemark.timeline.change.PinTaken;
@@ -40,6 +41,7 @@ public final class Job implements AutoCloseable {
     private final Set<CompletableFuture<?>> tasks = new LinkedHashSet<>();
     private final CompletableFuture<Void> failed = new CompletableFuture<>();
     private final Signal.Watch pinWatch;
+    private final RetiredStores retired;
     private boolean recordsRefused;
 
     private Job(Term term, long pin, String owner, TableState snapshot, Duration patience) {
@@ -48,6 +50,7 @@ public final class Job implements AutoCloseable {
         this.owner = owner;
         this.snapshot = snapshot;
         this.patience = patience;
+        this.retired = RetiredStores.of(term.node().store().health());
         this.pinWatch = term.changes().watch(this::failUnlessPinned);
     }
 
@@ -159,10 +162,11 @@ public final class Job implements AutoCloseable {
         return vital(submit(change));
     }
 
-    private synchronized CompletableFuture<Outcome> submit(Change change) {
+    /** Unlike {@link #record}, it reads nothing back, and a refusal leaves the job alive. */
+    public synchronized CompletableFuture<Outcome> submit(Change change) {
         return recordsRefused
                 ? CompletableFuture.failedFuture(halted())
-                : term.sequencer().submit(change, patience);
+                : term.sequencer().submit(change, patience, retired::requireNoMore);
     }
 
     /** Tasks that have just ended may still bring records after a job has closed. */

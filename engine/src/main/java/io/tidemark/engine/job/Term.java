@@ -51,8 +51,13 @@ public record Term(
     }
 
     public Outcome record(Change change) {
+        return record(change, () -> {});
+    }
+
+    /** @param premise as for the sequencer */
+    public Outcome record(Change change, Runnable premise) {
         readBack.accept(change);
-        return scheduler().await(sequencer.submit(change, Duration.ZERO));
+        return scheduler().await(sequencer.submit(change, Duration.ZERO, premise));
     }
 
     /** The state once everything submitted so far is decided, on a sequencer that has not been fenced. */

@@ -7,6 +7,7 @@ import io.tidemark.engine.build.IndexTasks;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.Term;
 import io.tidemark.store.Twins;
+import io.tidemark.store.health.RetiredStores;
 import io.tidemark.store.health.Standing;
 import io.tidemark.store.health.StoreHealth;
 import io.tidemark.timeline.state.Index;
@@ -34,7 +35,7 @@ public final class AbsentStores {
     private final Term term;
     private final StoreHealth stores;
     private final Consumer<Set<Long>> retake;
-    private @Nullable Occasion mended;
+    private volatile @Nullable Occasion mended;
 
     /** @param retake takes the files with these ids in afresh from the source */
     public AbsentStores(Term term, Consumer<Set<Long>> retake) {
@@ -61,6 +62,11 @@ public final class AbsentStores {
                             "Cannot repair while a store is away. If it is lost for good, run `tidemark retire-store`. "
                                     + trouble.problem());
                 });
+    }
+
+    /** Whether it has yet to look for what went with a retired store. */
+    public boolean isBehind() {
+        return RetiredStores.of(stores).count() > (mended instanceof Occasion last ? last.retired() : 0);
     }
 
     private void round() {

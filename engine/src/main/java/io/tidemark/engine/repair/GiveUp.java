@@ -1,9 +1,14 @@
 package io.tidemark.engine.repair;
 
 import io.tidemark.core.ErrorCode;
+import io.tidemark.engine.cleanup.FileVersion;
+import io.tidemark.engine.cleanup.ReleasedFiles;
 import io.tidemark.engine.job.Term;
 import io.tidemark.engine.receipts.ReadReceipts;
 import io.tidemark.engine.task.Task;
+import io.tidemark.format.parquet.ParquetSource;
+import io.tidemark.format.parquet.identity.FileIdentity;
+import io.tidemark.store.ObjectInfo;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.FileQuery;
 import io.tidemark.timeline.state.ReceiptRun;
@@ -13,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -48,9 +54,30 @@ public record GiveUp(Term term, boolean vouched) {
         ofDeletes.keySet().removeIf(location -> remakeKeysOfKeptRows(state, location, locations));
         new LostReceipts(term).giveUp(proof);
         new EarlyExpiry(term).giveUp(files, proof);
+        noteForImports(state, files);
         if (!ofDeletes.isEmpty()) {
             new LivenessRepair(term).giveUp(ofDeletes.keySet(), proof);
         }
+    }
+
+    /** So that an import does not pass over a file that comes back. One that looks as it did may stay in its folder. */
+    private void noteForImports(TableState state, List<DataFile> givenUp) {
+        List<ParquetSource> imported = givenUp.stream()
+                .filter(file -> state.following() == null && !file.removed())
+                .map(DataFile::source)
+                .filter(ParquetSource::outsideStore)
+                .toList();
+        Set<String> denied = ConcurrentHashMap.newKeySet();
+        Map<String, ObjectInfo> present = new FileIdentity(
+                        term.node().store(), term.scheduler(), term.node().cache())
+                .find(imported.stream().map(ParquetSource::location).toList(), denial -> denied.add(denial.location()));
+        List<FileVersion> gone = imported.stream()
+                .filter(file -> !denied.contains(file.location()))
+                .filter(file -> !(present.get(file.location()) instanceof ObjectInfo now
+                        && now.etag().equals(file.etag())))
+                .map(file -> FileVersion.givenUp(file.location()))
+                .toList();
+        new ReleasedFiles(term.node(), state.paths()).addVersions(state, gone);
     }
 
     /** A store's address says nothing of rows that are sound elsewhere, which would expire with the file. */

@@ -38,8 +38,8 @@ class SilentStoreTest {
             },
             server,
             null);
-    private final StoreHealth health =
-            new ClusterHealth(server, List.of(watched), List.of(), List.of(watched), _ -> watched, _ -> watched);
+    private final StoreHealth health = new ClusterHealth(
+            server, List.of(watched), List.of(), List.of(watched), _ -> watched, _ -> watched, () -> {});
     private final ObjectStore store = new HedgedStore(
             new ForwardingStore(watched) {
                 @Override

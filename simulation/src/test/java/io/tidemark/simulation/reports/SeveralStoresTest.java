@@ -35,6 +35,7 @@ import io.tidemark.simulation.world.Call;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.simulation.world.World;
 import io.tidemark.store.ClusterStore;
+import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Twins;
 import io.tidemark.timeline.state.DataFile;
@@ -455,6 +456,58 @@ class SeveralStoresTest {
                     });
                     stores.bringAllBack();
                 });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCommitThatReadItsPartBeforeTheRetirementDoesNotLand(boolean keyed) {
+        Schema schema = keyed ? Story.TAGGED : Story.schema(List.of(), "id int", "tag string");
+        tell(schema, 0, 1, (story, stores) -> {
+            Write write = story.request(
+                    story.upload(story.spec(), row(1, "lost")),
+                    story.client.writeFile(schema, List.<Object[]>of(row(2, "slow"))));
+            Hold footer = story.hold(call -> !call.writes() && Locations.isUri(call.subject()));
+            CompletableFuture<Boolean> commit = story.meanwhile(writer -> Client.succeeds(() -> writer.commit(write)));
+            footer.awaitCaught(story.client.process());
+            story.client.process().sleep(Duration.ofSeconds(1));
+
+            URI store = stores.addresses().getFirst();
+            stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES);
+            retire(store, story);
+            footer.release();
+
+            assertThat(story.outcomeOf(commit)).isFalse();
+            story.client.process().sleep(Duration.ofSeconds(5));
+            assertThat(story.state().retainedFiles()).isEmpty();
+        });
+    }
+
+    @Test
+    void aRetirementWakesARestingTableOnce() {
+        Settings resting = SETTINGS.with(Map.of("open_tables", "1", "idle_millis", "1000", "upkeep_millis", "12000"));
+        tell(resting, Story.TAGGED, 1, 0, (story, stores) -> {
+            story.commit(story.client.writeFile(
+                    Story.TAGGED,
+                    IntStream.range(0, 40).mapToObj(id -> row(id, "tag")).toList()));
+            story.client.execute(new Settle(story.delete(1), true));
+            story.await("a rest", () -> story.state().leader().asleep());
+            story.client.process().sleep(Duration.ofSeconds(5));
+            URI store = stores.addresses().getFirst();
+            Predicate<String> isLost = location -> stores.homeOf(location).equals(store);
+            assertThat(NamedObjects.of(story.state())).anyMatch(isLost);
+
+            story.cluster.machines().forEach(Machine::crash);
+            lose(store, story, stores);
+            story.cluster.machines().forEach(Machine::restart);
+            story.client.process().sleep(Duration.ofSeconds(90));
+
+            assertThat(NamedObjects.of(story.state())).noneMatch(isLost);
+            Leader rest = story.state().leader();
+            assertThat(rest.asleep()).isTrue();
+            restartAll(story);
+            story.client.process().sleep(Duration.ofSeconds(60));
+            assertThat(story.state().leader()).isEqualTo(rest);
+        });
     }
 
     @ParameterizedTest

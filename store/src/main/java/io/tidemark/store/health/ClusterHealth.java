@@ -45,6 +45,7 @@ public final class ClusterHealth implements StoreHealth {
     private final List<Member> members = new ArrayList<>();
     private final Function<String, ObjectStore> named;
     private final Function<String, ObjectStore> holder;
+    private final Runnable learnOfRetirements;
 
     /**
      * @param groups the stores among which a name chooses
@@ -58,7 +59,9 @@ public final class ClusterHealth implements StoreHealth {
             List<List<WatchedStore>> groups,
             List<WatchedStore> vital,
             Function<String, ObjectStore> named,
-            Function<String, ObjectStore> holder) {
+            Function<String, ObjectStore> holder,
+            Runnable learnOfRetirements) {
+        this.learnOfRetirements = learnOfRetirements;
         this.scheduler = scheduler;
         this.named = named;
         this.holder = holder;
@@ -134,6 +137,13 @@ public final class ClusterHealth implements StoreHealth {
     @Override
     public List<Standing> standings() {
         return members.stream().map(member -> member.store.standing()).toList();
+    }
+
+    @Override
+    public void learnOfRetirements() {
+        if (hasFurtherStores()) {
+            learnOfRetirements.run();
+        }
     }
 
     @Override

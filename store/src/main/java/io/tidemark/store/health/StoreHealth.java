@@ -58,6 +58,9 @@ public interface StoreHealth {
         return List.of();
     }
 
+    /** Makes a request only if this node's knowledge is older than a retirement takes. */
+    default void learnOfRetirements() {}
+
     default Standing standingOf(String location) {
         return Standing.IN_USE;
     }

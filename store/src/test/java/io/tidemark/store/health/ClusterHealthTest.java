@@ -75,7 +75,8 @@ class ClusterHealthTest {
             List.of(watched.subList(1, 3)),
             watched.subList(0, 1),
             name -> watched.get(Integer.parseInt(name)),
-            name -> watched.get(Integer.parseInt(name)));
+            name -> watched.get(Integer.parseInt(name)),
+            () -> {});
 
     @Test
     void aStoreTenTimesSlowerIsPassedOverUntilAProbeFindsItWell() {
@@ -139,7 +140,8 @@ class ClusterHealthTest {
                 List.of(uploads),
                 List.of(),
                 name -> uploads.get(Integer.parseInt(name)),
-                name -> uploads.get(Integer.parseInt(name)));
+                name -> uploads.get(Integer.parseInt(name)),
+                () -> {});
         List<String> names = List.of("0", "1", "2", "3", "4", "5");
         for (int store = 0; store < 6; store++) {
             six.get(store).millis = store < 4 ? 1100 + 100 * store : 5;

@@ -42,6 +42,7 @@ public final class Sequencer implements AutoCloseable {
             @Nullable RuntimeException unreadable,
             @Nullable String caller,
             boolean joinsPrevious,
+            Runnable premise,
             CompletableFuture<Outcome> reply) {}
 
     /** A reply that waits for its batch to be durable. */
@@ -147,8 +148,18 @@ public final class Sequencer implements AutoCloseable {
         return submitTogether(List.of(change), patience).getFirst();
     }
 
+    /** @param premise runs under the lock if the change is to be recorded, and refuses it by throwing */
+    public CompletableFuture<Outcome> submit(Change change, Duration patience, Runnable premise) {
+        return submitTogether(List.of(change), patience, premise).getFirst();
+    }
+
     /** As {@link #submit}, but in one batch, so that neither a reader nor a successor finds a state between these changes. */
     public List<CompletableFuture<Outcome>> submitTogether(List<Change> together, Duration patience) {
+        return submitTogether(together, patience, () -> {});
+    }
+
+    private List<CompletableFuture<Outcome>> submitTogether(
+            List<Change> together, Duration patience, Runnable premise) {
         EncodedChange encoded = null;
         RuntimeException unreadable = null;
         try {
@@ -168,6 +179,7 @@ public final class Sequencer implements AutoCloseable {
                     unreadable,
                     Author.current(),
                     !requests.isEmpty(),
+                    premise,
                     new CompletableFuture<>()));
         }
         enqueue(requests, patience);
@@ -286,6 +298,7 @@ public final class Sequencer implements AutoCloseable {
             try {
                 Verdict verdict = StateMachine.decide(state, request.change());
                 if (verdict instanceof Verdict.Accepted) {
+                    request.premise().run();
                     timeline.log().checkWritable(state, request.change());
                     if (request.unreadable() != null) {
                         throw request.unreadable();

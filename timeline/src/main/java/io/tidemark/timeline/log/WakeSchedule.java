@@ -1,6 +1,7 @@
 package io.tidemark.timeline.log;
 
 import io.tidemark.core.Envelope;
+import io.tidemark.core.Scheduler;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.timeline.state.SourceName;
 import java.util.Comparator;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WakeSchedule {
     private static final String FOLDER = "catalog/@agenda/";
+    private static final String CALLS = "catalog/@called/";
+    private static final int PARALLEL_ENTRIES = 16;
 
     private static final StoredForm<SourceName> SOURCE = new StoredForm<>(new Envelope("TMAS", 1), SourceName.class);
 
@@ -71,6 +74,21 @@ public final class WakeSchedule {
         return byUse.getOrDefault(true, List.of()).stream()
                 .sorted(Comparator.comparingLong(Entry::dueMillis))
                 .toList();
+    }
+
+    /** An object that is named after the occasion then tells every server that this has been done. */
+    public void makeAllDueOnce(String occasion, Scheduler scheduler) {
+        if (store.stat(CALLS + occasion).isPresent()) {
+            return;
+        }
+        long now = scheduler.nowMillis();
+        List<Entry> later =
+                current().stream().filter(entry -> entry.dueMillis() > now).toList();
+        scheduler.map(later, PARALLEL_ENTRIES, entry -> {
+            add(new Entry(now, entry.rank(), entry.tableId()));
+            return entry;
+        });
+        store.putIfAbsent(CALLS + occasion, new byte[0]);
     }
 
     /** For a table that will never need a server again. */

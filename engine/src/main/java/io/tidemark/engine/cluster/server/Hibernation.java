@@ -34,6 +34,7 @@ record Hibernation(Host host, Timeline timeline) {
     static boolean mustStayOpen(Leadership leadership) {
         TableState state = leadership.term().state();
         return (state.following() != null && !leadership.follower().mayRest())
+                || leadership.absentStores().isBehind()
                 || !state.pins().isEmpty()
                 || state.indexes().values().stream()
                         .anyMatch(index ->
@@ -117,6 +118,11 @@ record Hibernation(Host host, Timeline timeline) {
             host.wakeSchedule().add(entry, following.source());
         } else {
             host.wakeSchedule().add(entry);
+        }
+        // The call after a retirement may have come before that entry.
+        term.node().store().health().learnOfRetirements();
+        if (leadership.absentStores().isBehind()) {
+            host.wakeSchedule().add(new WakeSchedule.Entry(now, state.instant(), state.id()));
         }
     }
 

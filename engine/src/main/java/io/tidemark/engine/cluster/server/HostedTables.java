@@ -35,6 +35,7 @@ final class HostedTables {
     private final KeptTimes keptTimes;
     private final Pings pings;
     private final RestingSources restingSources;
+    private final RetirementCall retirementCall;
     private final Map<String, HostedTable> byId = new ConcurrentSkipListMap<>();
     private final Map<String, String> idsByName = new ConcurrentSkipListMap<>();
     private final Deque<WakeSchedule.Entry> due = new ArrayDeque<>();
@@ -46,6 +47,7 @@ final class HostedTables {
         this.lostEntries = new LostEntries(host);
         this.pings = new Pings(host);
         this.restingSources = new RestingSources(host, this::visit);
+        this.retirementCall = new RetirementCall(host);
     }
 
     LostEntries lostEntries() {
@@ -121,6 +123,7 @@ final class HostedTables {
     /** Opens the first tables that are due here, and returns them. Later reviews open the rest. */
     List<HostedTable> readAgenda() {
         host.liveNames().enterOlderTables();
+        retirementCall.makeIfDue();
         long now = host.node().scheduler().nowMillis();
         List<WakeSchedule.Entry> agenda = restingSources.readSchedule();
         lostEntries.restoreAgenda(agenda);

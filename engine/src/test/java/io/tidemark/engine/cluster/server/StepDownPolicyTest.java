@@ -195,7 +195,13 @@ class StepDownPolicyTest {
         WatchedStore watched = new WatchedStore(link, scheduler, null);
         WatchedStore uploads = new WatchedStore(uploadLinks.get(url), scheduler, null);
         StoreHealth health = new ClusterHealth(
-                scheduler, List.of(watched, uploads), List.of(), List.of(watched), _ -> watched, _ -> watched);
+                scheduler,
+                List.of(watched, uploads),
+                List.of(),
+                List.of(watched),
+                _ -> watched,
+                _ -> watched,
+                () -> {});
         ObjectStore store = new ForwardingStore(watched) {
             @Override
             protected ObjectStore holder(String location) {
