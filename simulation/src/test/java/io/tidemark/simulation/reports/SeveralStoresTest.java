@@ -13,6 +13,7 @@ import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.FollowCommand;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
+import io.tidemark.engine.commit.Commit;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.lookup.Condition;
 import io.tidemark.engine.lookup.ReadOptions;
@@ -466,17 +467,26 @@ class SeveralStoresTest {
             Write write = story.request(
                     story.upload(story.spec(), row(1, "lost")),
                     story.client.writeFile(schema, List.<Object[]>of(row(2, "slow"))));
-            Hold footer = story.hold(call -> !call.writes() && Locations.isUri(call.subject()));
-            CompletableFuture<Boolean> commit = story.meanwhile(writer -> Client.succeeds(() -> writer.commit(write)));
-            footer.awaitCaught(story.client.process());
+            // Slow reads are repeated, and so are slow requests.
+            List<Hold> footers = IntStream.range(0, 50)
+                    .mapToObj(_ -> story.hold(call -> !call.writes() && Locations.isUri(call.subject())))
+                    .toList();
+            Commit request = new Commit(
+                    write.requestId(),
+                    List.of(write.cargo().getFirst().name()),
+                    List.of(write.cargo().getLast().name()),
+                    true);
+            CompletableFuture<Long> commit = story.meanwhile(writer -> writer.execute(request));
+            footers.getFirst().awaitCaught(story.client.process());
             story.client.process().sleep(Duration.ofSeconds(1));
 
             URI store = stores.addresses().getFirst();
             stores.takeAway(store, _ -> true, FurtherStores.Absence.REFUSES);
             retire(store, story);
-            footer.release();
+            assertThat(story.state().retainedFiles()).as("held").isEmpty();
+            footers.forEach(Hold::release);
 
-            assertThat(story.outcomeOf(commit)).isFalse();
+            assertThatThrownBy(() -> story.outcomeOf(commit)).hasMessageContaining("Cannot commit part");
             story.client.process().sleep(Duration.ofSeconds(5));
             assertThat(story.state().retainedFiles()).isEmpty();
         });
