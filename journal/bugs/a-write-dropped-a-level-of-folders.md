@@ -8,3 +8,6 @@
 Refusing every such level in the command would have stopped tables that lie under `env=prod/`.
 
 **Test.** `ImportedValuesTest.aWriteIsHeldToTheLevelsOfFoldersThatTheTableKnows`.
+
+**A second test** found that `region=uk` and `region=fr` still merged if no other level was a column. One write of such siblings into a keyed table is now refused too (`aWriteDoesNotMergeTheKeysOfSiblingFolders`).
+Two writes of one each are not. They look just like a daily job that upserts from `run=1/` and then from `run=2/`, which must go on working.

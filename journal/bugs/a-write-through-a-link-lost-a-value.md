@@ -7,3 +7,5 @@
 **Fix.** Both paths give values, and the write is refused if they disagree. The rule of `import` would also have refused a link under `day=…/` to a file in a cache, which `write` reads rightly. It costs one look at each path.
 
 **Test.** `ImportedValuesTest.aWriteThroughALinkTakesTheValuesOfBothPaths`.
+
+**A bug of this fix.** A second test found that `write /dev/stdin` failed for a large here-document, whose file has no real path. It now keeps the one that was typed (`aWriteReadsAnOpenFileThatHasLostItsName`).

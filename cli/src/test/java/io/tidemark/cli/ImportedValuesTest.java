@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,32 @@ class ImportedValuesTest {
 
         shell.ok("write sales " + save("env=prod/sales/store=9/a", "id:long", "{\"id\":1}"));
         assertThat(shell.rows("scan sales")).containsExactlyInAnyOrder("1,7", "1,9");
+    }
+
+    @Test
+    void aWriteDoesNotMergeTheKeysOfSiblingFolders() throws IOException {
+        shell.ok("table create regional id:long --key id");
+        Path uk = save("siblings/region=uk/a", "id:long", "{\"id\":1}");
+        Path fr = save("siblings/region=fr/a", "id:long", "{\"id\":1}");
+
+        shell.fails(ExitCode.INVALID, "write regional " + uk + " " + fr, "another 'region'");
+        shell.ok("write regional " + uk);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aWriteReadsAnOpenFileThatHasLostItsName() throws IOException {
+        shell.ok("table create nameless id:long");
+        Path file = Files.writeString(folder.resolve("nameless.csv"), "id\n1\n");
+        Process holder =
+                new ProcessBuilder("sleep", "600").redirectInput(file.toFile()).start();
+        try {
+            Files.delete(file);
+            shell.ok("write nameless /proc/" + holder.pid() + "/fd/0 --format csv");
+        } finally {
+            holder.destroy();
+        }
+        assertThat(shell.rows("scan nameless")).containsExactly("1");
     }
 
     @Test

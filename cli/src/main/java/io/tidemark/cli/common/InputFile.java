@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -88,6 +89,9 @@ public record InputFile(Terminal terminal, String name, MediaType type, CsvOptio
                             .distinct()
                             .toList()
                     : List.of();
+        } catch (NoSuchFileException unlinked) {
+            // A shell's here-document is a file that is open but has no name.
+            return List.of(path().toUri().toString());
         } catch (IOException e) {
             throw ErrorCode.INVALID.error("Cannot open " + e.getMessage(), e);
         }

@@ -128,10 +128,10 @@ abstract class UploadingCommand extends CommittingCommand {
         List<InputFile> files =
                 names.stream().map(name -> input.file(terminal(), name)).toList();
         Schema schema = new Schema(writer.columns(), List.of());
-        List<String> unclear = files.stream()
-                .flatMap(file -> file.locations().stream())
-                .filter(path -> !PathLevels.unknownLevels(schema, path).isEmpty())
-                .toList();
+        List<String> unclear = PathLevels.unclearAmongCopied(
+                schema,
+                keyed,
+                files.stream().flatMap(file -> file.locations().stream()).toList());
         if (kind == PartKind.ROWS && !unclear.isEmpty()) {
             onUnknownLevels.accept(unclear);
         }

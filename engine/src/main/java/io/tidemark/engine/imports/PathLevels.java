@@ -77,12 +77,27 @@ public final class PathLevels {
 
     /** The same for files whose rows a writer copies. The table keeps no note of them. */
     public static void checkCopied(TableState table, List<String> files) {
-        checkNew(
-                table,
-                files.stream()
-                        .filter(file -> !unknownLevels(table.schema(), file).isEmpty())
-                        .toList(),
-                true);
+        checkNew(table, files, true);
+    }
+
+    /**
+     * Those of a writer's files that need that check. A lone level such as {@code run=7} is often no value of the rows, so it counts
+     * only where it may be all that tells two keys apart.
+     */
+    public static List<String> unclearAmongCopied(Schema schema, boolean keyed, List<String> files) {
+        List<String> inLevels = files.stream()
+                .filter(file -> !levelsWithNoColumn(schema, file).isEmpty())
+                .toList();
+        boolean differ = inLevels.stream()
+                        .map(file -> levelsWithNoColumn(schema, file).toString())
+                        .distinct()
+                        .count()
+                > 1;
+        return keyed && differ
+                ? inLevels
+                : inLevels.stream()
+                        .filter(file -> !unknownLevels(schema, file).isEmpty())
+                        .toList();
     }
 
     /** Returns whether any was new, and refuses a second value of one level. */
@@ -142,8 +157,7 @@ public final class PathLevels {
                 + Long.toHexString(KeyHash.of(level.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
-    /** Those beside levels that are columns. */
-    public static List<String> unknownLevels(Schema schema, String file) {
+    private static List<String> unknownLevels(Schema schema, String file) {
         return PathValues.of(file).namesAny(schema)
                 ? levelsWithNoColumn(schema, file).stream()
                         .map(PartitionFolder::column)
