@@ -67,8 +67,10 @@ class UnclearInputTest {
                     Files.createDirectories(first.lake.resolve("old/depot=LHR")).resolve("a.parquet");
             first.shell.ok("scan source -o " + file);
             first.shell.ok("import earlier_import " + file + " --key id");
+            first.shell.ok("import forgotten_import " + file + " --key id");
         }
         removeNotesOf("earlier", url);
+        removeNotesOf("forgotten_import", url);
         removeNotesOf("earlier_import", url);
         site = Site.idle(folder);
         shell = site.shell;
@@ -715,6 +717,15 @@ class UnclearInputTest {
             shell.fails(ExitCode.INVALID, command + files.getLast(), "coarser unit");
             shell.ok(command + nanos);
         }
+    }
+
+    @Test
+    void anImportOfAnEarlierReleaseStaysGuardedOnceItsFirstFileIsForgotten() throws IOException {
+        shell.ok("write forgotten_import - --format csv", "id,account\n7,8\n");
+        shell.ok("compact forgotten_import --purge");
+        site.client.post("/v1/tables/forgotten_import/clean", Map.of("retain_seconds", 0));
+        shell.save("late.csv", "id,account\n8,007\n");
+        shell.fails(ExitCode.INVALID, "write forgotten_import late.csv", "--declare account");
     }
 
     @Test

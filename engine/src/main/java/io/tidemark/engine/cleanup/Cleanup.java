@@ -3,6 +3,7 @@ package io.tidemark.engine.cleanup;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.NodeContext;
+import io.tidemark.engine.columns.InputProperties;
 import io.tidemark.engine.index.IndexJobs;
 import io.tidemark.engine.index.RunUpkeep;
 import io.tidemark.engine.job.Effort;
@@ -14,6 +15,7 @@ import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.format.part.UploadName;
 import io.tidemark.store.OldVersion;
 import io.tidemark.timeline.change.Cleaned;
+import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.Retention;
 import io.tidemark.timeline.state.Stamp;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -194,6 +197,10 @@ public final class Cleanup {
                     .attempt("Deleting maps", () -> MapNames.delete(term.node().store(), state, expiring));
             int list = new ReleasedFiles(term.node(), state.paths()).add(state, expiring, term.state());
             listings.expect(state, expiring);
+            Map<String, String> guesses = InputProperties.notesBeforeForgetting(term.state(), files);
+            if (!guesses.isEmpty()) {
+                term.record(new TableAltered(null, guesses, List.of()));
+            }
             term.scheduler()
                     .await(term.sequencer()
                             .submit(new Cleaned(horizon, voidBefore, files, List.of(), list), effort.patience()));

@@ -2,18 +2,19 @@ package io.tidemark.engine.columns;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Storage;
-import io.tidemark.format.key.KeyEncoder;
-import io.tidemark.format.key.KeyRange;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Type;
+import io.tidemark.format.schema.Types;
+import io.tidemark.format.schema.Values;
 import io.tidemark.format.text.RowInput;
 import io.tidemark.timeline.state.DataFile;
 import io.tidemark.timeline.state.TableState;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -49,22 +50,34 @@ public record EpochNumbers(Storage node, TableState table) {
         return !properties.containsValue(RowInput.EPOCH_NANOSECONDS)
                 ? List.of()
                 : table.schema().columns().stream()
+                        .flatMap(column -> withInnerFields(column, column.name()))
                         .filter(column -> column.type() == Type.Primitive.LONG
                                 && RowInput.EPOCH_NANOSECONDS.equals(properties.get(
                                         DurationUnits.PREFIX + column.name().toLowerCase(Locale.ROOT))))
                         .toList();
     }
 
+    /** Each is named by its path. */
+    private static Stream<Column> withInnerFields(Column field, String path) {
+        return Stream.concat(
+                Stream.of(new Column(field.id(), path, field.type(), false)),
+                Types.children(field.type()).stream()
+                        .flatMap(child -> withInnerFields(child, path + "." + child.name())));
+    }
+
     private void requireFine(Stream<ParquetSource> files, List<Column> columns) {
         if (columns.isEmpty()) {
             return;
         }
+        Set<Integer> ids = columns.stream().map(Column::id).collect(Collectors.toSet());
         node.scheduler().map(files.toList(), PARALLEL_FOOTERS, file -> {
-            Map<Integer, KeyRange> bounds = node.parquet().bounds(file, columns);
+            Map<Integer, Long> stored =
+                    node.parquet().greatestIntegers(file, table.schema().columns(), ids, MICROSECONDS_TO_2286);
             for (Column column : columns) {
-                if (bounds.get(column.id()) instanceof KeyRange range
-                        && reaches(range, column, SECONDS_TO_1973)
-                        && !reaches(range, column, MICROSECONDS_TO_2286)) {
+                long greatest = file.binding().constants().get(column.id()) instanceof String inPath
+                        ? (Long) Values.parse(column.type(), inPath)
+                        : stored.getOrDefault(column.id(), 0L);
+                if (greatest >= SECONDS_TO_1973 && greatest < MICROSECONDS_TO_2286) {
                     throw ErrorCode.INVALID.error("Cannot commit: timestamps become nanoseconds in '" + column.name()
                             + "', and the numbers of " + file.location()
                             + " seem to count a coarser unit. Write them alike.");
@@ -72,10 +85,5 @@ public record EpochNumbers(Storage node, TableState table) {
             }
             return file;
         });
-    }
-
-    private static boolean reaches(KeyRange range, Column column, long value) {
-        return !(range.to() instanceof byte[] end)
-                || Arrays.compareUnsigned(end, new KeyEncoder(List.of(column)).encode(new Object[] {value})) > 0;
     }
 }

@@ -100,6 +100,15 @@ public final class InputProperties {
                         .toList())));
     }
 
+    /** The properties that must be set before these files are forgotten, since only the first file shows some guesses. */
+    public static Map<String, String> notesBeforeForgetting(TableState table, List<Long> files) {
+        if (table.following() != null || !files.contains(0L)) {
+            return Map.of();
+        }
+        TableHeader complete = withAllGuesses(table);
+        return complete.equals(table.header()) ? Map.of() : guessing(unconfirmed(complete));
+    }
+
     private static boolean hasNumbers(Type type) {
         return InputRules.isNumber(type) || Types.children(type).stream().anyMatch(child -> hasNumbers(child.type()));
     }

@@ -1,12 +1,21 @@
 package io.tidemark.engine.deletion;
 
+import io.tidemark.core.DamagedObjectException;
+import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Since;
 import io.tidemark.engine.Storage;
+import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.lookup.KeyRanges;
+import io.tidemark.engine.lookup.UnreadableValues;
 import io.tidemark.engine.task.Output;
 import io.tidemark.engine.task.StorageTask;
 import io.tidemark.engine.task.WritingTask;
+import io.tidemark.format.key.KeyBatchBuilder;
+import io.tidemark.format.key.KeyBuffer;
 import io.tidemark.format.key.KeyRange;
+import io.tidemark.format.key.KeyVisitor;
+import io.tidemark.format.parquet.ParquetReader;
+import io.tidemark.format.parquet.read.KeyScan;
 import io.tidemark.format.run.IndexTerms;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Values;
@@ -21,6 +30,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -95,11 +106,34 @@ public record FindMatches(RowCondition condition, List<DataFile> files, List<Lon
             return RoaringBitmap.bitmapOfRange(0, all.get() ? file.rows() : 0);
         }
         RoaringBitmap rows = new RoaringBitmap();
-        condition.keys().entries(node.parquet().open(file.source())).forEach((position, bytes, start, end) -> {
+        KeyVisitor noting = (position, bytes, start, end) -> {
             if (ranges.contains(bytes, start, end)) {
                 rows.add(position);
             }
-        });
+        };
+        ParquetReader reader = node.parquet().open(file.source());
+        try {
+            condition.keys().entries(reader).forEach(noting);
+        } catch (DamagedObjectException damage) {
+            if (!UnreadableValues.mayExplain(damage)) {
+                throw damage;
+            }
+            BiConsumer<UnaryOperator<KeyScan>, KeyVisitor> scanning = (options, visitor) ->
+                    options.apply(terms.scan(reader, List.of())).forEach(visitor);
+            rows.or(UnreadableValues.rowsThatSurelyMatch(terms, ranges, scanning));
+            RoaringBitmap near = UnreadableValues.rowsThatMayMatch(file.rows(), terms, ranges, scanning);
+            // A dead row may count as a match unread: it loses nothing by being erased.
+            rows.or(RoaringBitmap.and(
+                    near, Readers.of(node).vectorsOf(List.of(file)).getFirst().deadAt(Long.MAX_VALUE)));
+            near.andNot(rows);
+            KeyBatchBuilder keys = terms.keysOfRows(terms.sources(), new KeyBuffer());
+            UnreadableValues.readOnly(
+                    near,
+                    reader,
+                    terms.sources(),
+                    ReadRoom.uncounted(),
+                    (row, position) -> keys.visit(row, position, noting));
+        }
         return rows;
     }
 

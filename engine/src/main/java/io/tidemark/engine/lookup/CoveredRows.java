@@ -60,6 +60,7 @@ final class CoveredRows {
         for (int i = 0; i < left.size(); i++) {
             Suspect row = left.get(i);
             if (!row.check().kills(row.position())) {
+                requireReadable(row, values.get(i));
                 rows.add(new Row(
                         row.entry().address(),
                         Arrays.copyOf(values.get(i), wantedColumns),
@@ -83,7 +84,9 @@ final class CoveredRows {
         KeyBuffer keys = new KeyBuffer();
         for (Suspect row : rows) {
             boolean needsKey = row.check().needsKey(row.position());
-            Object[] decoded = needsKey || wantedColumns > 0 ? decode(row) : NO_VALUES;
+            Object[] decoded = needsKey || wantedColumns > 0
+                    ? decoder.decodeUnchecked(row.entry().key())
+                    : NO_VALUES;
             values.add(decoded);
             if (needsKey) {
                 keyed.add(row);
@@ -112,9 +115,9 @@ final class CoveredRows {
         return Arrays.copyOf(ids, count);
     }
 
-    private Object[] decode(Suspect row) {
+    private void requireReadable(Suspect row, Object[] values) {
         try {
-            return decoder.decode(row.entry().key());
+            decoder.requireReadable(values);
         } catch (IllegalArgumentException e) {
             throw new DamagedObjectException(
                     row.check().file().source().location(), "a value is unfit: " + e.getMessage(), e);

@@ -42,7 +42,7 @@ final class DebtScan {
     void find(DataFile file, IntConsumer positions) {
         long[] entries = keptHashes(file);
         if (entries == null) {
-            all.forEach(view, file, ranges::contains, (position, bytes, start, end) -> {
+            all.forEach(view, file, ranges, (position, bytes, start, end) -> {
                 if (ranges.contains(bytes, start, end)) {
                     positions.accept(position);
                 }
@@ -73,7 +73,7 @@ final class DebtScan {
                             () -> sortedEntries(file),
                             kept -> (long) kept.length * Long.BYTES);
         } catch (DamagedObjectException damage) {
-            if (FileEntries.mayLieInAValue(damage)) {
+            if (UnreadableValues.mayExplain(damage)) {
                 return null;
             }
             throw damage;

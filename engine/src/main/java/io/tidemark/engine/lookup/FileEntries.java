@@ -8,7 +8,6 @@ import io.tidemark.core.HeapAccount;
 import io.tidemark.core.NoRoomException;
 import io.tidemark.core.ReadRoom;
 import io.tidemark.core.Scheduler;
-import io.tidemark.core.StoreFault;
 import io.tidemark.engine.liveness.Readers;
 import io.tidemark.engine.liveness.TableView;
 import io.tidemark.format.key.CoveringKeys;
@@ -27,7 +26,6 @@ import io.tidemark.format.schema.Column;
 import io.tidemark.timeline.state.DataFile;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -64,47 +62,47 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
     }
 
     /**
-     * Gives at least the entries of live rows whose keys pass the test. Those of a list may come more than once.
+     * Gives at least the entries of live rows whose keys lie in the ranges. Those of a list may come more than once.
      */
-    void forEach(TableView view, DataFile file, KeyFilter sought, KeyVisitor visitor) {
+    void forEach(TableView view, DataFile file, KeyRanges sought, KeyVisitor visitor) {
         int[] rowsDone = {0};
         try {
             keep(file.source())
                     .ifPresentOrElse(
                             kept -> kept.forEach(0, visitor),
-                            () -> search(file.source(), scan -> scan.seeking(sought), (batch, position) -> {
+                            () -> search(file.source(), scan -> scan.seeking(sought::contains), (batch, position) -> {
                                 batch.forEach(position, visitor);
                                 rowsDone[0] = position + batch.rows();
                             }));
         } catch (DamagedObjectException damage) {
-            if (!mayLieInAValue(damage)) {
+            if (!UnreadableValues.mayExplain(damage)) {
                 throw damage;
             }
             readers.scheduler().outOfTurn(() -> forEachOfNeededRows(view, file, rowsDone[0], sought, visitor));
         }
     }
 
-    static boolean mayLieInAValue(DamagedObjectException damage) {
-        return damage.getCause() != null && StoreFault.behind(damage).isEmpty();
-    }
-
     /** A value that cannot be read fails only the lookups that may match its row, and only while that row is live. */
-    private void forEachOfNeededRows(TableView view, DataFile file, int from, KeyFilter sought, KeyVisitor visitor) {
-        RoaringBitmap needed = mayMatch(file.source(), sought);
-        needed.remove(0L, from);
-        needed.andNot(view.liveness().vectors(List.of(file)).getFirst().deadAt(view.instant()));
+    private void forEachOfNeededRows(TableView view, DataFile file, int from, KeyRanges sought, KeyVisitor visitor) {
+        RoaringBitmap near = UnreadableValues.rowsThatMayMatch(
+                file.rows(),
+                terms,
+                sought,
+                (options, noting) -> new FileEntries(readers, terms, List.of())
+                        .search(file.source(), options, (batch, first) -> batch.forEach(first, noting)));
+        near.remove(0L, from);
         List<Column> columns = RowFetcher.union(terms.sources(), carried);
         KeyBatchBuilder keys = terms.keysOfRows(columns, new KeyBuffer());
         try (ReadRoom room = ReadRoom.frugalIn(readers.scheduler().heap())) {
-            Iterator<Object[]> rows = readers.parquet()
-                    .open(file.source())
-                    .rowsSkipping(columns, position -> !needed.contains(position), room);
-            for (int position = 0; !needed.isEmpty() && position <= needed.last(); position++) {
-                Object[] row = rows.next();
-                if (needed.contains(position)) {
-                    keys.visit(row, position, carried.isEmpty() ? visitor : carrying(columns, row, sought, visitor));
-                }
-            }
+            UnreadableValues.readOnly(
+                    UnreadableValues.liveAmong(near, view, file, room),
+                    readers.parquet().open(file.source()),
+                    columns,
+                    room,
+                    (row, position) -> keys.visit(
+                            row,
+                            position,
+                            carried.isEmpty() ? visitor : carrying(columns, row, sought::contains, visitor)));
         }
     }
 
@@ -118,25 +116,6 @@ record FileEntries(Readers readers, IndexTerms terms, List<Column> carried) {
                         .forEach(position, visitor);
             }
         };
-    }
-
-    private RoaringBitmap mayMatch(ParquetSource file, KeyFilter sought) {
-        RoaringBitmap rows = new RoaringBitmap();
-        KeyVisitor noting = (position, bytes, start, end) -> {
-            if (sought.passes(bytes, start, end)) {
-                rows.add(position);
-            }
-        };
-        try {
-            new FileEntries(readers, terms, List.of())
-                    .search(
-                            file,
-                            scan -> scan.seeking(sought).rounding(),
-                            (batch, first) -> batch.forEach(first, noting));
-            return rows;
-        } catch (DamagedObjectException unknown) {
-            return RoaringBitmap.bitmapOfRange(0, file.rows());
-        }
     }
 
     /** For one lookup alone, so it yields to the others. */

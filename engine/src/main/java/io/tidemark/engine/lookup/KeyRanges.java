@@ -98,6 +98,15 @@ public record KeyRanges(List<KeyRange> ranges) {
         return begun > 0 && ranges.get(begun - 1).contains(bytes, start, end);
     }
 
+    /** Whether one of them has the key, and at neither of its ends. */
+    boolean surround(byte[] bytes, int start, int end) {
+        int begun = begunBy(bytes, start, end);
+        byte[] key = Arrays.copyOfRange(bytes, start, end);
+        return begun > 0
+                && !Arrays.equals(ranges.get(begun - 1).from(), key)
+                && ranges.get(begun - 1).contains(Arrays.copyOf(key, key.length + 1), 0, key.length + 1);
+    }
+
     /** Whether one of them has all of the other range. */
     public boolean enclose(KeyRange other) {
         int begun = begunBy(other.from(), 0, other.from().length);

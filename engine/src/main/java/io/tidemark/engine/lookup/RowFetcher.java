@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Turns candidates into rows. It drops the dead ones, and those that only share a hash with what was asked for. */
 final class RowFetcher {
@@ -160,7 +161,32 @@ final class RowFetcher {
                 .toList();
     }
 
+    /** A row's values are read with the key that may show it to be dead. If they cannot be, the keys go first. */
     private List<Row> fetch(long[] addresses, ReadRoom room) {
+        try {
+            return fetchAndCheck(addresses, room);
+        } catch (DamagedObjectException damage) {
+            if (!UnreadableValues.mayExplain(damage)) {
+                throw damage;
+            }
+            long[] left = byFile(addresses).stream()
+                    .flatMapToLong(candidates -> {
+                        DataFile file = candidates.file();
+                        RoaringBitmap rows = RoaringBitmap.bitmapOf(candidates.positions());
+                        return (file.source().location().equals(damage.location())
+                                        ? UnreadableValues.liveAmong(rows, view, file, room)
+                                        : rows)
+                                .stream().mapToLong(position -> Address.of(file.id(), position));
+                    })
+                    .toArray();
+            if (left.length == addresses.length) {
+                throw damage;
+            }
+            return left.length == 0 ? List.of() : fetch(left, room);
+        }
+    }
+
+    private List<Row> fetchAndCheck(long[] addresses, ReadRoom room) {
         List<Candidates> files = byFile(addresses);
         Supplier<List<FileCheck>> checking = () -> view.liveness()
                 .checkSeeking(files.stream().map(Candidates::file).toList(), addresses, this::soughtKeys);

@@ -51,12 +51,14 @@ class DebtScanTest {
                         new Object[] {"d", "D", 1L, BigDecimal.TWO}));
         String file =
                 table.fresh().retainedFiles().findFirst().orElseThrow().source().location();
-        assertThatThrownBy(() -> idsWith(table.reader, "by_price", BigDecimal.ONE))
+        assertThat(idsWith(table.reader, "by_price", BigDecimal.ONE)).containsExactlyInAnyOrder("a", "c");
+        assertThatThrownBy(() -> idsWith(table.reader, "by_price", BigDecimal.valueOf(999)))
                 .hasMessageContaining(file);
 
         table.upsertStoredAs(stored, List.<Object[]>of(new Object[] {"b", "B", 1L, BigDecimal.ONE}));
 
         assertThat(idsWith(table.reader, "by_price", BigDecimal.ONE)).containsExactlyInAnyOrder("a", "b", "c");
+        assertThat(idsWith(table.reader, "by_price", BigDecimal.valueOf(999))).isEmpty();
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ConvertedType;
@@ -77,9 +79,13 @@ public record FileOutline(
                 writer,
                 units,
                 positions,
-                metadata.getSchema().stream()
-                        .filter(FileOutline::hasNoTableType)
-                        .map(SchemaElement::getName)
+                Stream.concat(
+                                metadata.getSchema().stream()
+                                        .filter(FileOutline::hasNoTableType)
+                                        .map(SchemaElement::getName),
+                                ArrowDurations.describe(metadata, field -> isWideInteger(field) ? "" : null)
+                                        .keySet()
+                                        .stream())
                         .toList(),
                 PandasNote.partitions(metadata),
                 PandasNote.rangeIndex(metadata).orElse(null));
@@ -180,11 +186,17 @@ public record FileOutline(
         });
         if (!untyped.isEmpty()) {
             throw ErrorCode.INVALID.error("Cannot make a table from " + location + ": '" + untyped.get(0)
-                    + "' is an interval, variant, geometry or geography, and tables have no such type. Write it as"
-                    + " another type. To keep only its bytes, create the table first, with binary in its place (for a"
+                    + "' is an interval, variant, geometry, geography or integer of 128 bits, and tables have no such type."
+                    + " Write it as another type. To keep only its bytes, create the table first, with binary in its place (for a"
                     + " variant, struct<metadata:binary,value:binary>).");
         }
         return fields;
+    }
+
+    /** Polars stores it as bare bytes, and only Arrow's note calls it a number. */
+    private static boolean isWideInteger(Field field) {
+        return field.typeType() == org.apache.arrow.flatbuf.Type.Int
+                && ((Int) field.type(new Int())).bitWidth() > Long.SIZE;
     }
 
     private static boolean hasNoTableType(SchemaElement element) {

@@ -368,6 +368,23 @@ public final class ParquetFiles {
                         FileWriter.wrote(metadata) ? FileBounds.of(metadata, projection, columns) : Map.of());
     }
 
+    /**
+     * By id, the greatest value of each of those fields of the columns that the file stores as plain integers.
+     *
+     * @param enough the search of a field may end at a value that is this large
+     */
+    public Map<Integer, Long> greatestIntegers(
+            ParquetSource source, List<Column> columns, Set<Integer> fields, long enough) {
+        StoredFile file = stored(source);
+        Trailer trailer = committedTrailer(source, start -> file.read(start, source.size()));
+        return inTurn(HeapAccount.CHECKED_FOOTERS, source.footerLength(), () -> {
+            FileMetaData metadata = trailer.decode();
+            Footer footer = Footer.of(trailer, metadata);
+            return new GreatestIntegers(file, footer, metadata, scheduler)
+                    .of(new Projection(source.location(), footer, source.binding(), columns), fields, enough);
+        });
+    }
+
     /** False unless the footer says so. */
     public boolean hasNoNulls(ParquetSource source, Column column) {
         return fromFooter(source, List.of(column), FileBounds::countNoNulls);

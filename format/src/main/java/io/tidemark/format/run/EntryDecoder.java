@@ -29,16 +29,27 @@ public final class EntryDecoder {
     }
 
     /** Throws {@link IllegalArgumentException} for a wanted value that its file held but its type cannot. */
-    @SuppressWarnings("NullAway") // Rows hold nulls, though their declared type cannot say so everywhere.
+    public void requireReadable(Object[] decoded) {
+        for (int i = 0; i < decoded.length; i++) {
+            if (UNREADABLE.equals(decoded[i])) {
+                throw new IllegalArgumentException("column '" + wanted.get(i).name() + "' cannot hold it");
+            }
+        }
+    }
+
     public Object[] decode(byte[] entry) {
+        Object[] row = decodeUnchecked(entry);
+        requireReadable(row);
+        return row;
+    }
+
+    /** For a row that may yet prove dead. A live one must pass {@link #requireReadable}. */
+    @SuppressWarnings("NullAway") // Rows hold nulls, though their declared type cannot say so everywhere.
+    public Object[] decodeUnchecked(byte[] entry) {
         Object[] row = new Object[places.length];
         if (row.length > 0) {
             Object[] all = values(entry);
             for (int i = 0; i < row.length; i++) {
-                if (UNREADABLE.equals(all[places[i]])) {
-                    throw new IllegalArgumentException(
-                            "column '" + wanted.get(i).name() + "' cannot hold it");
-                }
                 // A followed table's index holds an int as a long.
                 row[i] = wanted.get(i).type() == Type.Primitive.INT && all[places[i]] instanceof Long wide
                         ? (Object) Math.toIntExact(wide)

@@ -3,6 +3,7 @@ package io.tidemark.format.schema;
 import io.tidemark.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,6 +12,8 @@ import java.util.stream.IntStream;
 
 /** Makes valid schemas. Ids follow Iceberg's order: all the fields of one level, then those inside each of them. */
 public final class Schemas {
+    private static final int LONGEST_NAME = 10_000;
+
     private Schemas() {}
 
     /** Key columns become required. */
@@ -74,11 +77,23 @@ public final class Schemas {
         if (name == null || name.isBlank() || definition.type() == null) {
             throw ErrorCode.INVALID.error("Invalid column number " + number + ": give it a name and a type");
         }
+        requireShortNames(name, Types.parse(definition.type()), number);
         Values.utf8(name);
         if (!names.add(name)) {
             throw ErrorCode.INVALID.error(
                     "Invalid column '" + name + "': the table already has a column '" + names.floor(name) + "'");
         }
+    }
+
+    private static void requireShortNames(String name, Type type, int number) {
+        if (name.length() > LONGEST_NAME) {
+            throw ErrorCode.INVALID.error(String.format(
+                    Locale.ROOT,
+                    "Invalid column number %d: the name of a column or field may have %,d characters",
+                    number,
+                    LONGEST_NAME));
+        }
+        Types.children(type).forEach(field -> requireShortNames(field.name(), field.type(), number));
     }
 
     private static List<Column> number(List<Column> fields, IntSupplier nextId) {

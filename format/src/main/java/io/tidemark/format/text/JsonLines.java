@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Lookahead;
 import io.tidemark.core.TidemarkException;
+import java.io.BufferedInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,22 +14,35 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A file of JSON objects: one after another, or in one array. */
+/** A file of JSON objects: one after another, in one array, or as the rows of a document that {@link JsonOutput} wrote. */
 final class JsonLines<T> extends Lookahead<T> {
     interface Item<T> {
         T read(JsonParser json) throws IOException;
 
         default void finish() {}
+
+        /** Whether an object that looks like an answer's document is a row all the same. */
+        default boolean takesDocuments() {
+            return false;
+        }
     }
+
+    private static final int LONGEST_START = 64;
+    private static final Pattern DOCUMENT = Pattern.compile("\\{\"instant\":\\d{1,19},\"columns\":\\[\\{\"name\":");
 
     private final JsonParser json;
     private final Item<T> item;
+    private boolean inDocument;
 
-    JsonLines(InputStream input, Charset charset, Item<T> item) {
+    JsonLines(InputStream source, Charset charset, Item<T> item) {
         this.item = item;
         try {
+            InputStream input = new BufferedInputStream(source);
+            this.inDocument = !item.takesDocuments() && startsAsDocument(input);
             // The parser itself reads Unicode's encodings, with their byte-order marks.
             this.json = charset.name().startsWith("UTF-")
                     ? JsonValues.FACTORY.createParser(input)
@@ -36,6 +50,26 @@ final class JsonLines<T> extends Lookahead<T> {
         } catch (IOException e) {
             throw InputErrors.atLine(1, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static boolean startsAsDocument(InputStream input) throws IOException {
+        StringBuilder start = new StringBuilder();
+        Matcher matcher = DOCUMENT.matcher(start);
+        input.mark(LONGEST_START);
+        for (int next; !matcher.reset(start).matches() && matcher.hitEnd() && (next = input.read()) >= 0; ) {
+            start.append((char) next);
+        }
+        input.reset();
+        return matcher.matches();
+    }
+
+    /** Passes over the document's fields up to the value of its rows, or else to its end. */
+    private @Nullable JsonToken skipOtherFields() throws IOException {
+        while (json.nextToken() == JsonToken.FIELD_NAME && !json.currentName().equals("rows")) {
+            json.nextToken();
+            json.skipChildren();
+        }
+        return json.currentToken() == JsonToken.FIELD_NAME ? json.nextToken() : json.currentToken();
     }
 
     @Override
@@ -51,10 +85,17 @@ final class JsonLines<T> extends Lookahead<T> {
         try {
             boolean first = json.getLastClearedToken() == null && !json.hasCurrentToken();
             JsonToken token = json.nextToken();
+            if (first && inDocument) {
+                token = skipOtherFields();
+            }
             if (first && token == JsonToken.START_ARRAY) {
                 token = json.nextToken();
             }
             if (token == JsonToken.END_ARRAY) {
+                if (inDocument) {
+                    inDocument = false;
+                    skipOtherFields();
+                }
                 token = json.nextToken();
             }
             return token == null ? null : item.read(json);

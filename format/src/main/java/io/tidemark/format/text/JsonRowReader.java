@@ -37,6 +37,12 @@ public final class JsonRowReader implements JsonLines.Item<Object[]> {
         return row;
     }
 
+    @Override
+    public boolean takesDocuments() {
+        return columns.stream().anyMatch(column -> column.name().equalsIgnoreCase("instant"))
+                && columns.stream().anyMatch(column -> column.name().equalsIgnoreCase("columns"));
+    }
+
     /** A row may leave out its nulls, so only a column that no row names is missing. */
     @Override
     public void finish() {

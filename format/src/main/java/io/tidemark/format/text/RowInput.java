@@ -13,6 +13,7 @@ import io.tidemark.format.parquet.FileOutline;
 import io.tidemark.format.parquet.ParquetFiles;
 import io.tidemark.format.parquet.ParquetSource;
 import io.tidemark.format.parquet.TimesOfDay;
+import io.tidemark.format.parquet.footer.FileField;
 import io.tidemark.format.part.Omissions;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
@@ -137,16 +138,25 @@ public final class RowInput {
         return units;
     }
 
-    /** The same, and also those of the columns in which its timestamps become numbers. */
+    /** The same, and also those of the fields in which its timestamps become numbers. */
     public static Map<String, String> unitsIn(FileOutline file, List<Column> columns) {
         Map<String, String> units = unitsIn(file);
         file.filledFields()
-                .filter(field -> InputRules.isTime(field.type()))
-                .filter(field -> columns.stream()
-                        .anyMatch(column -> column.type() == Type.Primitive.LONG
-                                && column.name().equalsIgnoreCase(field.name())))
-                .forEach(field -> units.put(field.name().toLowerCase(Locale.ROOT), EPOCH_NANOSECONDS));
+                .filter(RowInput::hasTimestamps)
+                .flatMap(
+                        field -> columns.stream().filter(column -> column.name().equalsIgnoreCase(field.name())))
+                .flatMap(file::matches)
+                .filter(match -> match.field().type() == Type.Primitive.LONG
+                        && match.stored() != null
+                        && InputRules.isTime(match.stored().type()))
+                .map(match -> match.field().name().toLowerCase(Locale.ROOT))
+                .forEach(field -> units.put(field, EPOCH_NANOSECONDS));
         return units;
+    }
+
+    private static boolean hasTimestamps(FileField field) {
+        return InputRules.isTime(field.firstLeaf().meaning().type())
+                || field.children().stream().anyMatch(RowInput::hasTimestamps);
     }
 
     /** The cells of a CSV file's records, its header first, as they stand. An empty one with no quotes is null. */

@@ -30,12 +30,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Scans, lookups, and the check of one against the other. */
 record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
+    private static final int LONGEST_TERMS = 2048;
+
     ReadRoutes(Server server, Scheduler scheduler) {
         this(server, scheduler, new TimeTravel(server, scheduler));
     }
@@ -126,11 +129,7 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
 
         ReadMemory.reserveSearch(exchange, request);
         Function<List<Column>, Condition> condition = columns -> {
-            exchange.setHeader(
-                    "Tidemark-Terms",
-                    columns.stream()
-                            .map(term -> URLEncoder.encode(term.name(), StandardCharsets.UTF_8))
-                            .collect(Collectors.joining(",")));
+            exchange.setHeader("Tidemark-Terms", termsInHeader(columns));
             return Conditions.parse(request, columns, () -> InputProperties.rulesOf(target.justRead()));
         };
         String index = Paths.index(exchange);
@@ -205,6 +204,14 @@ record ReadRoutes(Server server, Scheduler scheduler, TimeTravel timeTravel) {
 
     private static void nameSnapshot(Exchange exchange, Optional<Long> snapshot) {
         snapshot.ifPresent(id -> exchange.setHeader("Tidemark-Snapshot", Long.toString(id)));
+    }
+
+    /** Clients and proxies refuse a long header, and a reader only needs to see whether it has changed. */
+    private static String termsInHeader(List<Column> terms) {
+        String all = terms.stream()
+                .map(term -> URLEncoder.encode(term.name(), StandardCharsets.UTF_8))
+                .collect(Collectors.joining(","));
+        return all.length() <= LONGEST_TERMS ? all : "#" + UUID.nameUUIDFromBytes(all.getBytes(StandardCharsets.UTF_8));
     }
 
     private static Duration maxLag(Optional<Long> millis) {

@@ -1000,7 +1000,7 @@ components:
       description: Streamed. If the server fails half-way, it cuts the connection with no last chunk.
       headers:
         Tidemark-Terms:
-          description: For a lookup, the terms of the index that answered, form-encoded and joined by commas
+          description: For a lookup, the terms of the index that answered, form-encoded and joined by commas, or a digest if that is over 2,048 characters
           schema: {type: string}
         Tidemark-Snapshot:
           description: The snapshot that was read, if the table is a followed one

@@ -24,8 +24,8 @@ public final class LegacyCalendar {
     /** Where fastparquet writes no nulls, the one time before this stands for a missing one. */
     public static final Instant AFTER_NAT = Micros.toInstant(Long.MIN_VALUE + 1);
 
-    private static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
-    private static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
+    public static final Instant FIRST_GREGORIAN_DAY = Instant.parse("1582-10-15T00:00:00Z");
+    public static final Instant ZONE_RULES_AGREE = Instant.parse("1900-01-01T00:00:00Z");
     private static final String SPARK = "org.apache.spark.";
     private static final String HIVE_PROLEPTIC = "writer.date.proleptic";
     private static final int LONGEST_TELLING_NOTE = 128;

@@ -114,7 +114,7 @@ public final class Conversions {
                 .length();
     }
 
-    private static boolean isInteger(Kind kind) {
+    public static boolean isInteger(Kind kind) {
         return kind == Kind.INT32 || kind == Kind.UINT32 || kind == Kind.INT64 || kind == Kind.UINT64;
     }
 

@@ -41,15 +41,29 @@ final class DecimalConversion implements Conversion {
 
     @Override
     public Object value(byte[] bytes, int start, int length) {
+        return Values.fit(type, unbounded(bytes, start, length));
+    }
+
+    /** A number with too many digits lies at that end of the type. */
+    @Override
+    public Conversion rounding() {
+        BigDecimal greatest =
+                new BigDecimal(BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE), type.scale());
+        return new Boxed(
+                type,
+                (bytes, start, length) ->
+                        unbounded(bytes, start, length).min(greatest).max(greatest.negate()));
+    }
+
+    private BigDecimal unbounded(byte[] bytes, int start, int length) {
         if (bigEndian) {
-            return Values.fit(type, new BigDecimal(new BigInteger(bytes, start, length), storedScale));
+            return new BigDecimal(new BigInteger(bytes, start, length), storedScale);
         }
         long number = small(bytes, start, length);
         boolean wrapped = number < 0
                 && (leaf.meaning().kind() == Kind.UINT32 || leaf.meaning().kind() == Kind.UINT64);
         BigDecimal stored = BigDecimal.valueOf(number, storedScale);
-        return Values.fit(
-                type, wrapped ? stored.add(new BigDecimal(BigInteger.ONE.shiftLeft(length * Byte.SIZE))) : stored);
+        return wrapped ? stored.add(new BigDecimal(BigInteger.ONE.shiftLeft(length * Byte.SIZE))) : stored;
     }
 
     @Override

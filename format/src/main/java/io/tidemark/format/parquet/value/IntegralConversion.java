@@ -42,11 +42,28 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
 
     @Override
     public Conversion rounding() {
-        if (kind != Kind.NANOS && kind != Kind.TIME_NANOS) {
+        if (kind == Kind.INT32 || kind == Kind.MICROS || (kind == Kind.INT64 && type == Type.Primitive.LONG)) {
             return this;
+        }
+        if (kind != Kind.NANOS && kind != Kind.TIME_NANOS) {
+            return new Boxed(type, (bytes, start, length) -> valueOf(nearest(bytes, start)));
         }
         return new Boxed(
                 type, (bytes, start, length) -> valueOf(Math.floorDiv(LittleEndian.getLong(bytes, start), THOUSAND)));
+    }
+
+    /** A number that overflows lies at that end of the type. */
+    private long nearest(byte[] bytes, int start) {
+        long number;
+        try {
+            number = read(bytes, start);
+        } catch (ArithmeticException overflow) {
+            boolean negative = kind == Kind.INT96
+                    ? LittleEndian.getInt(bytes, start + Long.BYTES) < JULIAN_DAY_OF_1970
+                    : kind != Kind.UINT64 && LittleEndian.getLong(bytes, start) < 0;
+            number = negative ? Long.MIN_VALUE : Long.MAX_VALUE;
+        }
+        return type == Type.Primitive.INT ? Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, number)) : number;
     }
 
     private long read(byte[] bytes, int start) {
