@@ -29,3 +29,9 @@ class ClientValuesTest(TableTest):
             for value in values:
                 with self.subTest(index=index, value=value):
                     self.assertEqual(table.index(index).count(tidemark.one_of([value])), found)
+
+    def test_a_missing_value_does_not_open_a_range(self) -> None:
+        for missing in pandas.NA, pandas.NaT, numpy.datetime64("NaT", "D"), numpy.ma.masked, pa.scalar(None, pa.int8()):
+            for ends in (1, missing), (missing, 1):
+                with self.subTest(ends), self.assertRaisesRegex(ValueError, "missing"):
+                    tidemark.between(*ends)

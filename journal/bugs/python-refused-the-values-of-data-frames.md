@@ -11,3 +11,5 @@
 **The cost.** None. The client imports neither library.
 
 **The test** is `test_conditions_take_the_values_of_data_frames`.
+
+**A bug of this fix.** A second outside test found that `between(x, pandas.NaT)` now had an open end, and gave every row past `x`. A missing value at either end raises an error again, as a null of Arrow's now does too (`test_a_missing_value_does_not_open_a_range`).

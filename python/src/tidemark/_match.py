@@ -3,6 +3,8 @@
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
+from ._json import to_json
+
 
 @dataclass(frozen=True)
 class Match:
@@ -25,6 +27,10 @@ def prefix(start: object) -> Match:
 
 def between(start: object = None, end: object = None) -> Match:
     """The end is exclusive. None leaves that side open."""
+    # The maximum of an empty column is such a value, and a deletion up to it must not take everything.
+    for side in start, end:
+        if side is not None and to_json(side) is None:
+            raise ValueError(f"A range cannot end at the missing value {side!r}. Give None to leave that side open.")
     return Match({"from": start, "to": end})
 
 
