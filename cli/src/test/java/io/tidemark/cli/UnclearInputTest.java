@@ -27,6 +27,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
@@ -513,6 +514,25 @@ class UnclearInputTest {
         Files.delete(file);
         save(table + "/a", "id:long", "{\"id\": 3}");
         shell.fails(ExitCode.INVALID, command, "a.parquet", "has been rewritten");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatWasGivenUpAndIsBackIsNotCalledTaken(boolean spoilt) throws IOException {
+        String table = "back_" + spoilt;
+        Path file = save(table + "/a", "id:long", "{\"id\": 1}");
+        save(table + "/b", "id:long", "{\"id\": 2}");
+        String command = "import " + table + " lake/" + table;
+        shell.ok(command);
+        Path sound = Files.move(file, file.resolveSibling("../" + table + ".away"));
+        if (spoilt) {
+            Files.write(file, new byte[100]);
+        }
+        shell.ok("repair " + table + " --give-up " + file.toUri());
+
+        Files.move(sound, file, StandardCopyOption.REPLACE_EXISTING);
+
+        shell.fails(ExitCode.INVALID, command, "a.parquet", "give it a new name");
     }
 
     @Test
