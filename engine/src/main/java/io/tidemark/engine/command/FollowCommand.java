@@ -12,6 +12,7 @@ import java.time.Duration;
 @JsonSubTypes({
     @JsonSubTypes.Type(FollowCommand.BeginFollowing.class),
     @JsonSubTypes.Type(FollowCommand.CatchUp.class),
+    @JsonSubTypes.Type(FollowCommand.GoOnCatchingUp.class),
     @JsonSubTypes.Type(FollowCommand.DoubtInstant.class),
     @JsonSubTypes.Type(FollowCommand.ExplainLostFile.class)
 })
@@ -37,6 +38,17 @@ public interface FollowCommand extends Command {
         public long run(Leadership leader) {
             leader.follower().catchUp(Follower.PATIENCE);
             return leader.term().state().instant();
+        }
+    }
+
+    /** See {@link Follower#goOnCatchingUp}. Each wait has a name of its own. */
+    @Since(5)
+    record GoOnCatchingUp(String name) implements FollowCommand {
+        public static final long NOT_YET = -1;
+
+        @Override
+        public long run(Leadership leader) {
+            return leader.follower().goOnCatchingUp(name) ? leader.term().state().instant() : NOT_YET;
         }
     }
 

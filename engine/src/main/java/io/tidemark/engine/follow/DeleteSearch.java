@@ -51,6 +51,7 @@ final class DeleteSearch {
     }
 
     private final Term term;
+    private final Workers workers;
     private final String layout;
     private final DeleteRule rule;
     private final Round round;
@@ -67,10 +68,11 @@ final class DeleteSearch {
     /** By id, the files whose suspects go to the delete log, and to no task. */
     private final Map<Long, Target> doubted = new HashMap<>();
 
-    DeleteSearch(Term term, Job job, String layout, Round round) {
+    DeleteSearch(Term term, Workers workers, Job job, String layout, Round round) {
         this.job = job;
         this.log = new DeleteLogWriter(term.node().store(), job.output().names(term.node(), "deaths"));
         this.term = term;
+        this.workers = workers;
         this.layout = layout;
         this.rule = term.node()
                 .sources()
@@ -250,7 +252,7 @@ final class DeleteSearch {
                 .map(Deletion::file)
                 .filter(file -> file.referenced() == null)
                 .toList();
-        Iterator<List<String>> listed = new Workers(term)
+        Iterator<List<String>> listed = workers
                         .runAll(
                                 Groups.ofSize(vague, DELETE_FILES_PER_TASK).stream()
                                         .map(files -> new ListTargets(layout, files))

@@ -1,5 +1,8 @@
 package io.tidemark.engine.follow;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Scheduler;
@@ -45,7 +48,7 @@ public final class Follower {
     /** Counts the instants that a background comparison has found to differ from the source. */
     public static final String DIFFERENCES = "tidemark.follow.differences";
 
-    /** How long a read waits. */
+    /** How long a read waits while the follower makes no progress. */
     public static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
@@ -62,6 +65,8 @@ public final class Follower {
     private static final Duration PAUSE_WHILE_STUCK = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_COLUMNS = Duration.ofSeconds(5);
     private static final int ATTEMPTS = 3;
+    private static final Duration LONGEST_RACE_WITH_A_CLEANUP = Duration.ofMinutes(1);
+    private static final int MOST_WAITS = 1024;
 
     /** Those who follow a large table ask for its indexes next. */
     private static final Duration WAIT_FOR_A_BUILD = Duration.ofSeconds(20);
@@ -87,6 +92,10 @@ public final class Follower {
     private volatile @Nullable Mirror mirror;
     private @Nullable Stuck stuck;
 
+    /** The runs that callers of {@link #goOnCatchingUp} will come back for, the oldest first. */
+    private final SequencedMap<String, CompletableFuture<Reached>> waits = new LinkedHashMap<>();
+
+    private volatile long progressNanos;
     private volatile long caughtUpNanos;
     private final AtomicInteger retakesWanted = new AtomicInteger();
     private final AtomicReference<@Nullable Set<Long>> withLostDeletes = new AtomicReference<>();
@@ -129,6 +138,7 @@ public final class Follower {
         this.checks = new SourceChecks(term, this::mend);
         this.caughtUpNanos = term.scheduler().nanoTime();
         this.takenInNanos = caughtUpNanos;
+        this.progressNanos = caughtUpNanos - PATIENCE.toNanos();
         this.polledNanos = caughtUpNanos - Sources.GAP_WHILE_IDLE.toNanos();
     }
 
@@ -216,15 +226,53 @@ public final class Follower {
      * command that is {@code unavailable} would be repeated and lose its reason.
      */
     public SourceHead catchUp(Duration patience) {
-        long startNanos = term.scheduler().nanoTime();
+        return catchUp(runForARead(), patience);
+    }
+
+    /**
+     * As {@link #catchUp}, for the commits before the first call with this name. Returns false if time is up while the follower makes
+     * progress. The next call then waits for the same run, since a new one might never end in time.
+     */
+    public boolean goOnCatchingUp(String wait) {
+        CompletableFuture<Reached> run;
+        synchronized (waits) {
+            run = waits.remove(wait);
+        }
+        Duration patience = run == null ? PATIENCE : PATIENCE.minus(term.scheduler().since(progressNanos));
+        run = Objects.requireNonNullElseGet(run, this::runForARead);
+        try {
+            catchUp(run, patience);
+            return true;
+        } catch (TidemarkException e) {
+            if (e.code() != ErrorCode.REFUSED
+                    || run.isCompletedExceptionally()
+                    || awaitsIndex()
+                    || term.scheduler().since(progressNanos).compareTo(PATIENCE) >= 0) {
+                throw e;
+            }
+        }
+        synchronized (waits) {
+            waits.put(wait, run);
+            if (waits.size() > MOST_WAITS) {
+                waits.pollFirstEntry();
+            }
+        }
+        return false;
+    }
+
+    private CompletableFuture<Reached> runForARead() {
         firstDeletesWanted = true;
         if (!isAwaited()) {
             retryAtOnce.set(true);
         }
-        askedNanos = startNanos;
-        while (true) {
+        askedNanos = term.scheduler().nanoTime();
+        return runs.next();
+    }
 
-            Reached last = awaitRun(patience.minus(term.scheduler().since(startNanos)));
+    private SourceHead catchUp(CompletableFuture<Reached> run, Duration patience) {
+        long startNanos = term.scheduler().nanoTime();
+        while (true) {
+            Reached last = awaitRun(run, patience.minus(term.scheduler().since(startNanos)));
             if (last.whole) {
                 return last.head;
             }
@@ -232,6 +280,7 @@ public final class Follower {
                 throw ErrorCode.REFUSED.error(behind("its source's deletes wait for an index that is being built"));
             }
             term.awaitCondition(CHECK_INTERVAL, () -> !awaitsIndex());
+            run = runs.next();
         }
     }
 
@@ -296,10 +345,13 @@ public final class Follower {
     }
 
     private Reached awaitRun(Duration patience) {
+        return awaitRun(runs.next(), patience);
+    }
+
+    private Reached awaitRun(CompletableFuture<Reached> run, Duration patience) {
         Scheduler scheduler = term.scheduler();
         long startNanos = scheduler.nanoTime();
         long workedNanos = startNanos;
-        CompletableFuture<Reached> run = runs.next();
         while (!scheduler.awaitDone(run, CHECK_INTERVAL) && term.lifetime().alive()) {
             workedNanos = term.board().slots() > 0 ? scheduler.nanoTime() : workedNanos;
             if (scheduler.since(startNanos).compareTo(patience) > 0
@@ -455,6 +507,7 @@ public final class Follower {
         stuck = null;
         String lastFailure = "";
         boolean triedBefore = false;
+        long firstNanos = term.scheduler().nanoTime();
         for (int attempt = 1; ; attempt++) {
             long startNanos = term.scheduler().nanoTime();
             try {
@@ -477,7 +530,10 @@ public final class Follower {
                             term.scheduler().since(startNanos));
                     throw e;
                 }
-                if (attempt == ATTEMPTS) {
+                boolean racesACleanup = e instanceof MissingObjectException
+                        && !unchanged
+                        && term.scheduler().since(firstNanos).compareTo(LONGEST_RACE_WITH_A_CLEANUP) < 0;
+                if (attempt >= ATTEMPTS && !racesACleanup) {
                     throw ErrorCode.UNAVAILABLE.error(
                             "The source changes faster than it can be read. " + e.getMessage(), e);
                 }
@@ -516,7 +572,7 @@ public final class Follower {
         note(notes);
         new NestedIncludes(term, head).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term, room, outdated, this::isAwaited);
+            mirror = new Mirror(term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
         }
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);

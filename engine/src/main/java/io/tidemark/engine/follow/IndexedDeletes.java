@@ -64,13 +64,15 @@ final class IndexedDeletes implements TableSource {
     private static final int PARALLEL_LOOKUPS = 8;
 
     private final Term term;
+    private final Workers workers;
     private final TableReader reader;
     private final RangeOwners keepers;
     private final DoubtedDeletes doubts;
 
-    IndexedDeletes(Term term, DoubtedDeletes doubts) {
+    IndexedDeletes(Term term, Workers workers, DoubtedDeletes doubts) {
         this.doubts = doubts;
         this.term = term;
+        this.workers = workers;
         this.reader = new TableReader(term.node(), this);
         this.keepers = new RangeOwners(term);
     }
@@ -139,7 +141,7 @@ final class IndexedDeletes implements TableSource {
                     ? probe(job, index, digest(layout, deletes, columns))
                     : lookUp(
                             index,
-                            new Workers(term)
+                            workers
                                     .run(new ReadDeletedKeys(layout, deletes, columns), true)
                                     .list());
             if (found.isPresent()) {
@@ -194,7 +196,7 @@ final class IndexedDeletes implements TableSource {
         for (List<SourceFile> some : Groups.ofSize(deletes, DELETE_FILES_PER_TASK)) {
             tasks.add(new DigestDeletedKeys(layout, some, tasks.size() * DELETE_FILES_PER_TASK, columns));
         }
-        return DigestRows.join(new Workers(term)
+        return DigestRows.join(workers
                         .runAll(tasks, true).stream()
                                 .map(keys -> DigestRows.decode(keys.rows(), "the keys of a source's deletes"))
                                 .toList())

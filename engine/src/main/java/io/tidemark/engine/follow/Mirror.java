@@ -1,5 +1,6 @@
 package io.tidemark.engine.follow;
 
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
@@ -63,6 +64,9 @@ final class Mirror {
     private static final int FILES_LOOKED_AT_AT_ONCE = 1 << 18;
     private static final int QUICK_FOOTERS = 256;
 
+    private static final int TRIES_BEFORE_A_LEAD = 2;
+    private static final int LOOKS_FOR_A_LOSS = 4;
+
     private static final long FIRST_LEAD = 1_000;
     private static final long LONGEST_LEAD = 1_000_000;
 
@@ -86,6 +90,8 @@ final class Mirror {
     /** What a try before this one had staged, until a round is recorded. */
     private @Nullable Intake earlierTry;
 
+    private Runnable beforeRecording = () -> {};
+
     private String layoutOfFooters = "";
 
     /** The likely next round's changes, which are found during the one before. */
@@ -94,13 +100,13 @@ final class Mirror {
     /** How many instants other jobs may take while one task finds deletes. */
     private long lead = FIRST_LEAD;
 
-    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, BooleanSupplier awaited) {
+    Mirror(Term term, FileRoom room, OutdatedSnapshots outdated, Runnable noteProgress) {
         this.outdated = outdated;
         this.room = room;
         this.term = term;
-        this.workers = new Workers(term);
-        this.indexedDeletes = new IndexedDeletes(term, doubts);
-        this.passing = new PassingOver(term.node().store(), term.scheduler(), this::retention, awaited);
+        this.workers = new Workers(term, noteProgress);
+        this.indexedDeletes = new IndexedDeletes(term, workers, doubts);
+        this.passing = new PassingOver(term.node().store(), term.scheduler(), this::retention);
     }
 
     /** A table that could not be read yet has promised no snapshot. */
@@ -123,6 +129,7 @@ final class Mirror {
         while (!pending.isEmpty()) {
             List<Turn> steps = List.copyOf(pending.subList(0, Math.min(mostSteps, pending.size())));
             int followed;
+            int fewerSteps = Math.ceilDiv(steps.size(), 2);
             try {
                 followed = advance(head, steps, pending);
             } catch (TidemarkException e) {
@@ -130,10 +137,12 @@ final class Mirror {
                     throw e;
                 }
                 followed = 0;
+                // A cleanup takes the oldest first, and would go on during a search by halves.
+                fewerSteps = e instanceof MissingObjectException ? 1 : fewerSteps;
             }
 
             pending.subList(0, followed).clear();
-            mostSteps = followed == 0 ? Math.ceilDiv(steps.size(), 2) : Math.min(MOST_STEPS, 2 * mostSteps);
+            mostSteps = followed == 0 ? fewerSteps : Math.min(MOST_STEPS, 2 * mostSteps);
             if (followed == 0 && steps.size() == 1) {
                 resume(head, pending, Set.of());
             }
@@ -309,6 +318,8 @@ final class Mirror {
         Survivors survivors = new Survivors(workers, term.node().store(), layoutOf(head), pending);
         passing.keepOnly(pending.stream().map(turn -> turn.snapshot().id()).collect(Collectors.toSet()));
         List<String> reasons = new ArrayList<>();
+        int overtaken = 0;
+        int lastTried = 0;
         try {
             for (int place = 0; !pending.isEmpty() && place == reasons.size(); place++) {
                 Turn turn = place == 0
@@ -317,11 +328,18 @@ final class Mirror {
                 Runnable follow = () -> reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), changed);
                 if (pending.isEmpty()) {
                     passing.tryLast(turn.snapshot().id(), follow);
-                } else if (place > 0 && survivors.missingFileOf(place).orElse(null) instanceof String location) {
-                    passing.noteMissing(location);
-                    reasons.add(location + " is missing");
-                } else {
-                    passing.tryFirst(turn.snapshot().id(), follow).ifPresent(why -> reasons.add(why.getMessage()));
+                } else if (place > 0 && lossOf(place, survivors).orElse(null) instanceof String loss) {
+                    reasons.add(loss);
+                } else if (overtaken >= TRIES_BEFORE_A_LEAD
+                        && getAhead(head, pending, changed, survivors, place, 2 * (place - lastTried))) {
+                    break;
+                } else if (passing.tryFirst(turn.snapshot().id(), follow).orElse(null) instanceof TidemarkException why) {
+                    reasons.add(why.getMessage());
+                    lastTried = place;
+                    if (why instanceof MissingObjectException) {
+                        overtaken++;
+                        survivors.lookAgain(look());
+                    }
                 }
             }
         } finally {
@@ -334,6 +352,59 @@ final class Mirror {
                     reasons.size(),
                     reasons.getFirst());
         }
+    }
+
+    private Optional<String> lossOf(int place, Survivors survivors) {
+        if (survivors.hasExpired(place)) {
+            return Optional.of("The source has expired it");
+        }
+        Optional<String> missing = survivors.missingFileOf(place);
+        missing.ifPresent(passing::noteMissing);
+        return missing.map(location -> location + " is missing");
+    }
+
+    /**
+     * For a source whose cleanup takes each oldest snapshot while it is being read. This reads a later one, and records that only if the
+     * cleanup soon takes all before it. Returns whether it did.
+     *
+     * @param later the turns after the one at this place
+     */
+    private boolean getAhead(SourceHead head, List<Turn> later, Set<Long> changed, Survivors survivors, int place, int wantedSteps) {
+        int steps = Math.min(wantedSteps, later.size());
+        Turn turn = later.get(steps - 1).withGap();
+        long startNanos = term.scheduler().nanoTime();
+        beforeRecording = () -> awaitLoss(survivors, place, place + steps, term.scheduler().since(startNanos));
+        try {
+            lookAhead(head, turn.snapshot(), later.subList(steps, later.size()));
+            reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), changed);
+        } catch (TidemarkException e) {
+            if (!mayLast(e)) {
+                throw e;
+            }
+            return false;
+        } finally {
+            beforeRecording = () -> {};
+        }
+        later.subList(0, steps).clear();
+        return true;
+    }
+
+    /** Throws if one of these snapshots stays for as long as it takes to read one. */
+    private void awaitLoss(Survivors survivors, int from, int to, Duration timeOfARead) {
+        for (int place = from; place < to; place++) {
+            for (int looks = 0; lossOf(place, survivors).isEmpty(); looks++) {
+                if (looks == LOOKS_FOR_A_LOSS) {
+                    throw ErrorCode.NOT_READY.error("An earlier snapshot can still be followed");
+                }
+                term.scheduler().sleep(timeOfARead.dividedBy(LOOKS_FOR_A_LOSS));
+                survivors.lookAgain(look());
+            }
+            workers.noteProgress().run();
+        }
+    }
+
+    private SourceHead look() {
+        return term.node().sources().look(Objects.requireNonNull(term.state().following()).source()).seenBy(term.state());
     }
 
     /** Whether trying again at once could meet the same error. It does not say whose fault that is. */
@@ -510,7 +581,7 @@ final class Mirror {
         String rules = UUID.nameUUIDFromBytes((layout + head.schema()).getBytes(StandardCharsets.UTF_8))
                 .toString();
         return new StagedFiles(
-                term,
+                term, workers,
                 room,
                 new Intake.Plan(snapshot.id(), rules, files),
                 term.state().files().intakeOf(Intake.FOLLOWER) instanceof Intake own ? own : earlierTry,
@@ -616,7 +687,7 @@ final class Mirror {
         boolean unindexed = !complete && !indexedDeletes.canServe(equalities);
         Job job = pin.job();
         doubts.begin();
-        DeleteSearch search = new DeleteSearch(term, job, layoutOf(head), round);
+        DeleteSearch search = new DeleteSearch(term, workers, job, layoutOf(head), round);
         List<DeleteSearch.Share> early = IndexedDeletes.debtFor(
                         job.snapshot(), complete && !Following.lacksDeletes(round.before()) ? List.of() : equalities)
                 .map(search::divideUnindexed)
@@ -743,6 +814,7 @@ final class Mirror {
     }
 
     private void record(Round round, SnapshotsFollowed change) {
+        beforeRecording.run();
         passing.confirm();
         term.record(change);
         earlierTry = null;

@@ -18,13 +18,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Decides when a snapshot that cannot be followed is left out. That is final once a later one is recorded, so it takes proof that the
- * fault is the snapshot's own, or else a failure which has outlasted the retention. Only a read that waits for a later snapshot
- * shortens that, and only if this one has a denied file or too many.
+ * fault is the snapshot's own, or else a failure which has outlasted the retention.
  */
 final class PassingOver {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -33,7 +31,6 @@ final class PassingOver {
     private final ObjectStore store;
     private final Scheduler scheduler;
     private final Supplier<Duration> retention;
-    private final BooleanSupplier awaited;
     private final Map<Long, Long> failingSinceNanos = new HashMap<>();
 
     /** Each try reads a whole list of files, so a snapshot is not tried again while an earlier one shows that its reason stands. */
@@ -45,10 +42,8 @@ final class PassingOver {
     /** The longest that a snapshot of this pass has failed. A wait for each would stop reads for hours. */
     private Duration waited = Duration.ZERO;
 
-    /** @param awaited whether a read is waiting for the latest snapshot */
-    PassingOver(ObjectStore store, Scheduler scheduler, Supplier<Duration> retention, BooleanSupplier awaited) {
+    PassingOver(ObjectStore store, Scheduler scheduler, Supplier<Duration> retention) {
         this.retention = retention;
-        this.awaited = awaited;
         this.store = store;
         this.scheduler = scheduler;
     }
@@ -75,7 +70,7 @@ final class PassingOver {
                 if (!Mirror.mayLast(e)) {
                     throw e;
                 }
-                if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId, e)))) {
+                if (standingReasons.contains(reasonOf(e)) || (!first && (isProof(e) || hasLasted(snapshotId)))) {
                     deniedFileIn(e).ifPresent(this::noteMissing);
                     standingReasons.add(reasonOf(e));
                     leftOut.put(snapshotId, e);
@@ -152,14 +147,11 @@ final class PassingOver {
                 .filter(location -> Locations.isUri(location) && presenceOf(location) == Presence.DENIED);
     }
 
-    private boolean hasLasted(long snapshotId, TidemarkException failure) {
+    private boolean hasLasted(long snapshotId) {
         waited = Collections.max(
                 List.of(waited, scheduler.since(Objects.requireNonNull(failingSinceNanos.get(snapshotId)))));
         return waited.compareTo(PATIENCE) >= 0
-                && (waited.compareTo(retention.get()) >= 0
-                        || (awaited.getAsBoolean()
-                                && (failure.code() == ErrorCode.TOO_LARGE
-                                        || deniedFileIn(failure).isPresent())));
+                && waited.compareTo(retention.get()) >= 0;
     }
 
     private static String reasonOf(TidemarkException failure) {

@@ -67,7 +67,7 @@ final class SourceChecks {
         this.term = term;
         this.mend = mend;
         this.passing =
-                new PassingOver(term.node().store(), term.scheduler(), () -> LONGEST_WORK_ON_HISTORY, () -> true);
+                new PassingOver(term.node().store(), term.scheduler(), () -> LONGEST_WORK_ON_HISTORY);
         this.retryNanos = term.scheduler().nanoTime();
         beginFirstPause();
     }

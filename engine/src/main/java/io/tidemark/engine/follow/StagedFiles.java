@@ -47,6 +47,7 @@ final class StagedFiles implements AutoCloseable {
             Supplier<PackedFiles> page, @Nullable CompletableFuture<Result> task) {}
 
     private final Term term;
+    private final Workers workers;
     private final FileRoom room;
     private final Function<List<SourceFile>, InspectFiles> inspection;
     private final Intake.Plan plan;
@@ -60,11 +61,13 @@ final class StagedFiles implements AutoCloseable {
 
     StagedFiles(
             Term term,
+            Workers workers,
             FileRoom room,
             Intake.Plan plan,
             @Nullable Intake earlier,
             Function<List<SourceFile>, InspectFiles> inspection) {
         this.term = term;
+        this.workers = workers;
         this.room = room;
         this.plan = plan;
         this.earlier = earlier;
@@ -179,7 +182,7 @@ final class StagedFiles implements AutoCloseable {
     }
 
     private PackedFiles pack(List<SourceFile> files, CompletableFuture<Result> task) {
-        List<ParquetSource> footers = new Workers(term)
+        List<ParquetSource> footers = workers
                 .await(task, () -> false)
                 .get(InspectFiles.Inspected.class)
                 .list();

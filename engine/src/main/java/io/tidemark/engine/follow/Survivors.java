@@ -1,5 +1,8 @@
 package io.tidemark.engine.follow;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
 final class Survivors {
     private static final int MOST_STEPS = 128;
     private static final int LOOKS_AT_ONCE = 64;
+    private static final int MOST_ENTRIES_KEPT = 20_000;
 
     private final Workers workers;
     private final ObjectStore store;
@@ -31,7 +35,13 @@ final class Survivors {
     /** By place among the turns, one of the files that the snapshot lacks. */
     private final Map<Integer, String> lacks = new HashMap<>();
 
+    /** By place, what the next turn changed. */
+    private final Map<Integer, Difference> knownChanges = new HashMap<>();
+
+    private final Set<String> knownMissing = new HashSet<>();
+    private int roomForChanges = MOST_ENTRIES_KEPT;
     private int surveyedThrough = -1;
+    private @Nullable SourceHead laterHead;
 
     /** @param turns oldest first */
     Survivors(Workers workers, ObjectStore store, String layout, List<Turn> turns) {
@@ -39,6 +49,16 @@ final class Survivors {
         this.store = store;
         this.layout = layout;
         this.turns = List.copyOf(turns);
+    }
+
+    /** The source's cleanup may have gone on since the last survey. */
+    void lookAgain(SourceHead now) {
+        laterHead = now;
+        surveyedThrough = -1;
+    }
+
+    boolean hasExpired(int place) {
+        return laterHead != null && !laterHead.has(turns.get(place).snapshot().id());
     }
 
     /** Ask in order. */
@@ -55,19 +75,19 @@ final class Survivors {
         int place = first;
         for (int steps = 1; steps > 0 && place < turns.size() - 1; ) {
             List<Difference> changes = changes(place, Math.min(turns.size() - 1, place + steps));
-            steps = changes.isEmpty() ? steps / 2 : Math.min(MOST_STEPS, 2 * steps);
-            Set<String> missing = missingIn(changes);
+            steps = changes.isEmpty() ? steps / 2 : place == first ? MOST_STEPS : Math.min(MOST_STEPS, 2 * steps);
+            knownMissing.addAll(missingIn(changes));
             for (Difference change : changes) {
                 place++;
                 for (SourceFile file : change.removed()) {
                     if (addedAt.remove(file.location()) instanceof Integer added) {
                         noteLack(added, place, file.location());
-                    } else if (missing.contains(file.location()) && met.add(file.location())) {
+                    } else if (knownMissing.contains(file.location()) && met.add(file.location())) {
                         noteLack(first, place, file.location());
                     }
                 }
                 for (SourceFile file : change.added()) {
-                    if (missing.contains(file.location())) {
+                    if (knownMissing.contains(file.location())) {
                         addedAt.putIfAbsent(file.location(), place);
                         met.add(file.location());
                     }
@@ -85,6 +105,19 @@ final class Survivors {
     }
 
     private List<Difference> changes(int from, int to) {
+        List<Difference> known = IntStream.range(from, to).takeWhile(knownChanges::containsKey).mapToObj(knownChanges::get).toList();
+        if (!known.isEmpty()) {
+            return known;
+        }
+        List<Difference> read = readChanges(from, to);
+        for (int step = 0; step < read.size() && read.get(step).size() <= roomForChanges; step++) {
+            roomForChanges -= read.get(step).size();
+            knownChanges.put(from + step, read.get(step));
+        }
+        return read;
+    }
+
+    private List<Difference> readChanges(int from, int to) {
         try {
             return workers.run(
                             new FindChanges(
@@ -106,7 +139,7 @@ final class Survivors {
         List<String> locations = changes.stream()
                 .flatMap(change -> Stream.concat(change.added().stream(), change.removed().stream()))
                 .map(SourceFile::location)
-                .filter(Locations::isUri)
+                .filter(location -> Locations.isUri(location) && !knownMissing.contains(location))
                 .distinct()
                 .toList();
         return workers

@@ -15,8 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** Runs a follower's tasks. They read only the source and the latest vectors, so they need no pin against cleanup. */
-record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String tableId) {
+/**
+ * Runs a follower's tasks. They read only the source and the latest vectors, so they need no pin against cleanup.
+ *
+ * @param noteProgress is told of each awaited task that ends
+ */
+record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String tableId, Runnable noteProgress) {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Closing it withdraws the tasks that are left. */
@@ -35,8 +39,8 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
         }
     }
 
-    Workers(Term term) {
-        this(term.scheduler(), term.board(), term.lifetime(), term.state().id());
+    Workers(Term term, Runnable noteProgress) {
+        this(term.scheduler(), term.board(), term.lifetime(), term.state().id(), noteProgress);
     }
 
     <R> R run(Task<R> task, boolean small) {
@@ -85,6 +89,7 @@ record Workers(Scheduler scheduler, TaskBoard board, Lifetime lifetime, String t
                 throw ErrorCode.REFUSED.error("An index has become ready, and does this more cheaply");
             }
         }
+        noteProgress.run();
         return scheduler.await(task);
     }
 }

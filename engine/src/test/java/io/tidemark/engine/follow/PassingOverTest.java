@@ -24,7 +24,6 @@ class PassingOverTest {
     private static final String FILE = "s3://lake/file.parquet";
 
     private int denials;
-    private boolean awaited = true;
     private final Stopwatch clock = new Stopwatch();
     private final ObjectStore lake = new ForwardingStore(new MemoryStore()) {
         @Override
@@ -33,7 +32,7 @@ class PassingOverTest {
             return super.stat(location);
         }
     };
-    private final PassingOver passing = new PassingOver(lake, clock, () -> Duration.ofHours(1), () -> awaited);
+    private final PassingOver passing = new PassingOver(lake, clock, () -> Duration.ofHours(1));
 
     @Test
     void oneDenialLeavesNoSnapshotOut() {
@@ -45,16 +44,15 @@ class PassingOverTest {
     void aDenialLeavesASnapshotOutOnlyOnceItHasLasted() {
         denials = Integer.MAX_VALUE;
         assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
-        clock.sleep(Duration.ofMinutes(1));
+        clock.sleep(Duration.ofHours(1));
         assertThat(passing.tryFirst(1, this::ask)).isPresent();
         passing.end();
         assertThatThrownBy(() -> passing.tryFirst(2, this::ask)).hasMessageContaining("denied");
     }
 
     @Test
-    void aDenialCostsNoSnapshotWhileNoReadWaits() {
+    void aDenialThatEndsWithinTheRetentionCostsNoSnapshot() {
         denials = Integer.MAX_VALUE;
-        awaited = false;
         assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
         clock.sleep(Duration.ofMinutes(59));
         assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
@@ -71,11 +69,11 @@ class PassingOverTest {
     }
 
     @Test
-    void oneMinuteServesForAllThatAreDeniedUnlessAccessComesBack() {
+    void oneWaitServesForAllThatAreDeniedUnlessAccessComesBack() {
         denials = Integer.MAX_VALUE;
         lake.put(FILE, new byte[1]);
         assertThatThrownBy(() -> passing.tryFirst(1, this::ask)).hasMessageContaining("denied");
-        clock.sleep(Duration.ofMinutes(1));
+        clock.sleep(Duration.ofHours(1));
         assertThat(passing.tryFirst(1, this::ask)).isPresent();
         assertThat(passing.tryFirst(2, () -> {
                     throw new DamagedObjectException(FILE, "access to it is denied, in other words");
@@ -98,7 +96,6 @@ class PassingOverTest {
     @ParameterizedTest
     @MethodSource("faultsOfOthers")
     void aFaultThatIsNotTheSnapshotsOwnHasToOutlastTheRetention(TidemarkException fault) {
-        awaited = fault.code() != ErrorCode.TOO_LARGE;
         lake.put(FILE, new byte[1]);
         Runnable failing = () -> {
             throw fault;

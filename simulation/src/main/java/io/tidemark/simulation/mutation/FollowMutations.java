@@ -186,7 +186,7 @@ final class FollowMutations {
                     "After one that cannot be read, go straight to the newest",
                     new Edit(
                             "Mirror",
-                            "place > 0 && survivors.missingFileOf(place)",
+                            "place > 0 && lossOf(place, survivors)",
                             "place > 0 && Optional.of(\"s3://lake/none\")")),
             new Mutation(
                     "follow-lost-snapshots",

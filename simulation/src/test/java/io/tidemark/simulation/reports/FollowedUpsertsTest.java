@@ -3,6 +3,10 @@ package io.tidemark.simulation.reports;
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.simulation.cluster.Cluster;
+import io.tidemark.timeline.change.SourceCompared;
+import io.tidemark.engine.command.Leadership;
+import io.tidemark.engine.command.Command;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.CreateIndex;
 import io.tidemark.engine.command.FollowCommand;
@@ -225,6 +229,40 @@ class FollowedUpsertsTest {
             upsert(story, writer);
             assertThat(afterTheUpgrade(story.state()).comparedAt()).isZero();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void untilThenAReadWaitsForItsServersOwnComparison(boolean spoiled) {
+        tell((story, writer) -> {
+            story.build(Layout.HASH, "id");
+            upsert(story, writer);
+            long inherited = story.state().snapshots().lastKey();
+            if (spoiled) {
+                writer.amend();
+            }
+            story.cluster.servers().stream()
+                    .filter(server -> story.state().leader().url().contains(server.name()))
+                    .forEach(story.client::through);
+            story.client.execute(new ForgetComparison());
+
+            long read = story.client.ask("read", (server, _) -> {
+                server.source(Cluster.TABLE).catchUp();
+                return server.table(Cluster.TABLE).snapshots().lastKey();
+            });
+
+            assertThat(read > inherited).as("mended").isEqualTo(spoiled);
+            story.await("the comparison", () -> story.state().following().comparedAt() > 0);
+        });
+    }
+
+    /** As the upgrade does. */
+    private record ForgetComparison() implements Command {
+        @Override
+        public long run(Leadership leader) {
+            leader.term().record(new SourceCompared(0));
+            return leader.term().state().instant();
+        }
     }
 
     private static Following afterTheUpgrade(TableState state) {

@@ -4,6 +4,9 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
@@ -32,6 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OutrunFollowerTest {
+    private static final int KEPT_IN_A_RACE = 60;
+
     /** With four more commits before the expiry, it takes all that the follower had seen. */
     @ParameterizedTest
     @ValueSource(ints = {0, 4})
@@ -132,6 +137,83 @@ class OutrunFollowerTest {
                             () -> story.state().following().comparedAt() >= doubtedAt);
                 },
                 Settings.DEFAULT.with(Map.of("task_rows", "1")));
+    }
+
+    @Test
+    void aReadWaitsForAsLongAsTheFollowerMakesProgress() {
+        tell((story, writer) -> {
+            slowWorkers(story, Duration.ofMillis(250));
+            append(writer, 400);
+            long startNanos = story.client.process().nanoTime();
+
+            assertThat(endOfARead(story)).isCompleted();
+
+            assertThat(story.client.process().since(startNanos)).isGreaterThan(Follower.PATIENCE);
+            assertThat(story.state().following().position().id()).isEqualTo(story.cluster.source().history().getLast());
+        });
+    }
+
+    @Test
+    void aReadIsRefusedOnceTheFollowerMakesNoProgress() {
+        tell((story, writer) -> {
+            slowWorkers(story, Duration.ofMinutes(1));
+            append(writer, 1);
+            long startNanos = story.client.process().nanoTime();
+
+            assertThat(endOfARead(story).exceptionNow()).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            assertThat(story.client.process().since(startNanos)).isLessThan(Duration.ofSeconds(13));
+        });
+    }
+
+    @Test
+    void aSlowFollowerGetsAheadOfACleanupThatTakesEachOldestSnapshot() {
+        tell((story, writer) -> {
+            assertThat(readDuringARace(story, writer, 300)).isCompleted();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30, 40, 50, 60})
+    void gettingAheadCostsNoSnapshotIfTheCleanupStops(int commits) {
+        tell((story, writer) -> {
+            var unused = readDuringARace(story, writer, commits);
+            assertThat(endOfARead(story)).isCompleted();
+            assertFollowsTheLast(KEPT_IN_A_RACE, story);
+        });
+    }
+
+    private static CompletableFuture<?> readDuringARace(Story story, SourceWriter writer, int mostCommits) {
+        slowWorkers(story, Duration.ofMillis(500));
+        append(writer, KEPT_IN_A_RACE + 5);
+        story.cluster.source().expireAllBut(KEPT_IN_A_RACE);
+        CompletableFuture<?> read = beginRead(story);
+        for (int commit = 0; commit < mostCommits && !read.isDone(); commit++) {
+            append(writer, 1);
+            story.cluster.source().expireAllBut(KEPT_IN_A_RACE);
+            story.client.process().sleep(Duration.ofMillis(200));
+        }
+        return read;
+    }
+
+    private static CompletableFuture<?> beginRead(Story story) {
+        return story.client.ask("catch up", (server, _) -> server.source(Cluster.TABLE).beginCatchUp());
+    }
+
+    private static CompletableFuture<?> endOfARead(Story story) {
+        CompletableFuture<?> read = beginRead(story);
+        story.await("the read", read::isDone);
+        return read;
+    }
+
+    private static void slowWorkers(Story story, Duration delay) {
+        AtomicReference<Hold> hold = new AtomicReference<>();
+        hold.set(story.hold(call -> {
+            if (isOfAWorker(call) && hold.getAndSet(null) instanceof Hold reached) {
+                story.cluster.world().after(Duration.ZERO, () -> slowWorkers(story, delay));
+                story.cluster.world().after(delay, reached::release);
+            }
+            return isOfAWorker(call);
+        }));
     }
 
     private static void tell(BiConsumer<Story, SourceWriter> plot) {

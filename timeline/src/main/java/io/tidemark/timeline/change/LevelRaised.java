@@ -7,7 +7,7 @@ import io.tidemark.timeline.state.TableState;
 /** Every node can read this feature level, so later records may use it. A table's level never falls. */
 public record LevelRaised(int level) implements Change {
     /** An earlier follower could lose some, so such a table is compared with its source again. */
-    private static final int FIRST_TO_KEEP_LOGGED_DELETES = 5;
+    public static final int FIRST_TO_KEEP_LOGGED_DELETES = 5;
 
     @Override
     public Verdict decide(TableState state) {

@@ -1,5 +1,8 @@
 package io.tidemark.engine.cluster.server;
 
+import io.tidemark.timeline.change.LevelRaised;
+import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
@@ -55,12 +58,14 @@ public final class SourceView {
     /** The same for each of the last instants that it reached. */
     private final NavigableMap<Long, Moment> reachedAt = new ConcurrentSkipListMap<>();
 
+    private final InheritedDeletes inheritedDeletes;
     private @Nullable OverwriteChecks overwrites;
 
     SourceView(Host host, HostedTable table) {
         this.host = host;
         this.table = table;
         this.scheduler = host.node().scheduler();
+        this.inheritedDeletes = new InheritedDeletes(scheduler, this::differsAt);
         this.catchUps = new SharedRuns<>(scheduler, GAP_OF_CATCH_UPS, this::askToCatchUp);
     }
 
@@ -77,7 +82,7 @@ public final class SourceView {
     /** After this, a read of the latest instant has every commit that the source acknowledged before the call. */
     public void catchUp() {
         if (followed()) {
-            scheduler.await(catchUps.next());
+            awaitIdly(catchUps.next());
         }
     }
 
@@ -121,11 +126,23 @@ public final class SourceView {
             throw ErrorCode.INVALID.error(
                     "Invalid snapshot_id: table '" + table.fresh().name() + "' follows no other table. Give at.");
         }
-        return findInstant(snapshotId)
+        long instant = findInstant(snapshotId)
                 .orElseThrow(
                         () -> ErrorCode.EXPIRED.error(
                                 "Table '" + table.known().name() + "' has no snapshot " + snapshotId
                                         + ". It has expired, is from before the table was followed, or was never on the main branch."));
+        requireRightDeletes(instant);
+        return instant;
+    }
+
+    /** For an instant that this server knows. See {@link InheritedDeletes}. */
+    public void requireRightDeletes(long instant) {
+        inheritedDeletes.require(table.known(), instant);
+    }
+
+    /** The same, for a caller that may not wait. */
+    public boolean hasRightDeletes(long instant) {
+        return inheritedDeletes.areRight(table.known(), instant);
     }
 
     private Optional<Long> findInstant(long snapshotId) {
@@ -166,6 +183,7 @@ public final class SourceView {
         }
         TableState state = table.known();
         state.checkReadable(instant);
+        requireRightDeletes(instant);
         return Optional.ofNullable(state.snapshots().floorEntry(instant))
                 .map(entry -> entry.getValue().id())
                 .filter(id -> id != SourceSnapshot.NO_ID);
@@ -349,13 +367,29 @@ public final class SourceView {
 
     private long askToCatchUp() {
         Moment start = Moment.now(scheduler);
-        long instant = instantIfRestingAndCurrent().orElseGet(() -> ask(new FollowCommand.CatchUp()));
+        long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
+        TableState known = table.known();
+        // A later state may be the first that has logged deletes.
+        boolean mayBeOutdated = known.instant() < reached && known.header().level() < LevelRaised.FIRST_TO_KEEP_LOGGED_DELETES;
+        long instant = inheritedDeletes.awaitLatest(mayBeOutdated ? table.including(reached) : known, reached, table::fresh);
         requireNoOverwrite(instant);
         caughtUp = start;
         reachedAt.put(instant, start);
         if (reachedAt.size() > MOST_INSTANTS_REMEMBERED) {
             reachedAt.pollFirstEntry();
         }
+        return instant;
+    }
+
+    private long awaitFollower() {
+        if (table.known().header().level() < FeatureLevel.declaredOn(GoOnCatchingUp.class)) {
+            return ask(new FollowCommand.CatchUp());
+        }
+        GoOnCatchingUp wait = new GoOnCatchingUp(scheduler.uniqueName());
+        long instant;
+        do {
+            instant = ask(wait);
+        } while (instant == GoOnCatchingUp.NOT_YET);
         return instant;
     }
 
