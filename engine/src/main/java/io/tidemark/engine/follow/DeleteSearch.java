@@ -253,14 +253,14 @@ final class DeleteSearch {
                 .filter(file -> file.referenced() == null)
                 .toList();
         Iterator<List<String>> listed = workers
-                        .runAll(
-                                Groups.ofSize(vague, DELETE_FILES_PER_TASK).stream()
-                                        .map(files -> new ListTargets(layout, files))
-                                        .toList(),
-                                vague.size() <= DELETE_FILES_PER_TASK)
-                        .stream()
-                        .flatMap(locations -> locations.list().stream())
-                        .iterator();
+                .runAll(
+                        Groups.ofSize(vague, DELETE_FILES_PER_TASK).stream()
+                                .map(files -> new ListTargets(layout, files))
+                                .toList(),
+                        vague.size() <= DELETE_FILES_PER_TASK)
+                .stream()
+                .flatMap(locations -> locations.list().stream())
+                .iterator();
         for (Deletion deletion : deletions) {
             List<String> names = deletion.file().referenced() instanceof String one ? List.of(one) : listed.next();
             names.stream()

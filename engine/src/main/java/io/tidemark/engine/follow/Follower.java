@@ -1,10 +1,8 @@
 package io.tidemark.engine.follow;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.core.FeatureLevel;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
@@ -22,10 +20,12 @@ import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Index;
 import io.tidemark.timeline.state.TableState;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -238,7 +238,8 @@ public final class Follower {
         synchronized (waits) {
             run = waits.remove(wait);
         }
-        Duration patience = run == null ? PATIENCE : PATIENCE.minus(term.scheduler().since(progressNanos));
+        Duration patience =
+                run == null ? PATIENCE : PATIENCE.minus(term.scheduler().since(progressNanos));
         run = Objects.requireNonNullElseGet(run, this::runForARead);
         try {
             catchUp(run, patience);
@@ -572,7 +573,8 @@ public final class Follower {
         note(notes);
         new NestedIncludes(term, head).leaveOut();
         if (mirror == null) {
-            mirror = new Mirror(term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
+            mirror = new Mirror(
+                    term, room, outdated, () -> progressNanos = term.scheduler().nanoTime());
         }
         if (following().position() == null && isAtLevel4(term.state())) {
             mirror.learnSpellings(head);

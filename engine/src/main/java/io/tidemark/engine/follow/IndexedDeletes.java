@@ -141,8 +141,7 @@ final class IndexedDeletes implements TableSource {
                     ? probe(job, index, digest(layout, deletes, columns))
                     : lookUp(
                             index,
-                            workers
-                                    .run(new ReadDeletedKeys(layout, deletes, columns), true)
+                            workers.run(new ReadDeletedKeys(layout, deletes, columns), true)
                                     .list());
             if (found.isPresent()) {
                 return found;
@@ -196,10 +195,9 @@ final class IndexedDeletes implements TableSource {
         for (List<SourceFile> some : Groups.ofSize(deletes, DELETE_FILES_PER_TASK)) {
             tasks.add(new DigestDeletedKeys(layout, some, tasks.size() * DELETE_FILES_PER_TASK, columns));
         }
-        return DigestRows.join(workers
-                        .runAll(tasks, true).stream()
-                                .map(keys -> DigestRows.decode(keys.rows(), "the keys of a source's deletes"))
-                                .toList())
+        return DigestRows.join(workers.runAll(tasks, true).stream()
+                        .map(keys -> DigestRows.decode(keys.rows(), "the keys of a source's deletes"))
+                        .toList())
                 .sorted();
     }
 

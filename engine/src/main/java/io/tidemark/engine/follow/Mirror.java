@@ -1,7 +1,7 @@
 package io.tidemark.engine.follow;
 
-import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.MissingObjectException;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.FileRoom;
 import io.tidemark.engine.job.Groups;
@@ -65,6 +65,7 @@ final class Mirror {
     private static final int QUICK_FOOTERS = 256;
 
     private static final int TRIES_BEFORE_A_LEAD = 2;
+    private static final int TRIES_IN_A_LEAD = 3;
     private static final int LOOKS_FOR_A_LOSS = 4;
 
     private static final long FIRST_LEAD = 1_000;
@@ -89,6 +90,12 @@ final class Mirror {
 
     /** What a try before this one had staged, until a round is recorded. */
     private @Nullable Intake earlierTry;
+
+    /** Whether the source's cleanup took every snapshot of the last try, up to the newest. */
+    private boolean outrun;
+
+    /** Whether the footers are those of the round after the one that is being recorded. */
+    private boolean footersAreAhead;
 
     private Runnable beforeRecording = () -> {};
 
@@ -122,7 +129,7 @@ final class Mirror {
         // What changed says nothing of files that have moved, or that are now read by other rules.
         boolean stale = position.id() != SourceSnapshot.NO_ID && !(head.stillHas(position) && head.bindsAsAt(position));
         List<Turn> pending = stale ? pendingFromPosition(head) : pendingAfter(head);
-        if (stale) {
+        if (stale || (outrun && !pending.isEmpty())) {
             resume(head, pending, Set.of());
         }
         int mostSteps = MOST_STEPS;
@@ -321,19 +328,28 @@ final class Mirror {
         int overtaken = 0;
         int lastTried = 0;
         try {
+            if (outrun && pending.size() > 1) {
+                outrun = false;
+                if (getAhead(head, pending.subList(1, pending.size()), changed, survivors, 0, pending.size())) {
+                    pending.clear();
+                }
+            }
             for (int place = 0; !pending.isEmpty() && place == reasons.size(); place++) {
                 Turn turn = place == 0
                         ? pending.removeFirst()
                         : pending.removeFirst().withGap();
                 Runnable follow = () -> reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), changed);
                 if (pending.isEmpty()) {
+                    outrun = overtaken > 0;
                     passing.tryLast(turn.snapshot().id(), follow);
+                    outrun = false;
                 } else if (place > 0 && lossOf(place, survivors).orElse(null) instanceof String loss) {
                     reasons.add(loss);
                 } else if (overtaken >= TRIES_BEFORE_A_LEAD
-                        && getAhead(head, pending, changed, survivors, place, 2 * (place - lastTried))) {
+                        && getAhead(head, pending, changed, survivors, place, TRIES_IN_A_LEAD * (place - lastTried))) {
                     break;
-                } else if (passing.tryFirst(turn.snapshot().id(), follow).orElse(null) instanceof TidemarkException why) {
+                } else if (passing.tryFirst(turn.snapshot().id(), follow).orElse(null)
+                        instanceof TidemarkException why) {
                     reasons.add(why.getMessage());
                     lastTried = place;
                     if (why instanceof MissingObjectException) {
@@ -369,15 +385,20 @@ final class Mirror {
      *
      * @param later the turns after the one at this place
      */
-    private boolean getAhead(SourceHead head, List<Turn> later, Set<Long> changed, Survivors survivors, int place, int wantedSteps) {
+    private boolean getAhead(
+            SourceHead head, List<Turn> later, Set<Long> changed, Survivors survivors, int place, int wantedSteps) {
         int steps = Math.min(wantedSteps, later.size());
         Turn turn = later.get(steps - 1).withGap();
         long startNanos = term.scheduler().nanoTime();
-        beforeRecording = () -> awaitLoss(survivors, place, place + steps, term.scheduler().since(startNanos));
+        beforeRecording = () -> {
+            inspectAhead(head);
+            awaitLoss(survivors, place, place + steps, term.scheduler().since(startNanos));
+        };
         try {
             lookAhead(head, turn.snapshot(), later.subList(steps, later.size()));
             reconcile(head, turn, entriesOf(turn.snapshot(), layoutOf(head)), changed);
         } catch (TidemarkException e) {
+            footersAreAhead = false;
             if (!mayLast(e)) {
                 throw e;
             }
@@ -387,6 +408,16 @@ final class Mirror {
         }
         later.subList(0, steps).clear();
         return true;
+    }
+
+    /** Once a lead is recorded, the cleanup is about to take the next round's files. */
+    private void inspectAhead(SourceHead head) {
+        if (nextChanges != null) {
+            inspect(
+                    head,
+                    nextChanges.results(() -> false).getFirst().list().stream().flatMap(step -> step.added().stream()));
+            footersAreAhead = true;
+        }
     }
 
     /** Throws if one of these snapshots stays for as long as it takes to read one. */
@@ -404,7 +435,10 @@ final class Mirror {
     }
 
     private SourceHead look() {
-        return term.node().sources().look(Objects.requireNonNull(term.state().following()).source()).seenBy(term.state());
+        return term.node()
+                .sources()
+                .look(Objects.requireNonNull(term.state().following()).source())
+                .seenBy(term.state());
     }
 
     /** Whether trying again at once could meet the same error. It does not say whose fault that is. */
@@ -581,7 +615,8 @@ final class Mirror {
         String rules = UUID.nameUUIDFromBytes((layout + head.schema()).getBytes(StandardCharsets.UTF_8))
                 .toString();
         return new StagedFiles(
-                term, workers,
+                term,
+                workers,
                 room,
                 new Intake.Plan(snapshot.id(), rules, files),
                 term.state().files().intakeOf(Intake.FOLLOWER) instanceof Intake own ? own : earlierTry,
@@ -796,7 +831,8 @@ final class Mirror {
             layoutOfFooters = layoutOf(head);
         }
         // With no sequence number, a key may have passed to another file since the last try.
-        footers.keySet().removeIf(key -> key.provenance().sequence() == 0);
+        footers.keySet().removeIf(key -> !footersAreAhead && key.provenance().sequence() == 0);
+        footersAreAhead = false;
         footers.keySet().retainAll(added.stream().map(SourceFile::key).collect(Collectors.toSet()));
         List<SourceFile> unread =
                 added.stream().filter(file -> !footers.containsKey(file.key())).toList();
@@ -818,7 +854,9 @@ final class Mirror {
         passing.confirm();
         term.record(change);
         earlierTry = null;
-        footers.clear();
+        if (!footersAreAhead) {
+            footers.clear();
+        }
     }
 
     private Stream<LiveFiles.Entry> live() {

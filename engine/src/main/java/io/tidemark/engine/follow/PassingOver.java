@@ -150,8 +150,7 @@ final class PassingOver {
     private boolean hasLasted(long snapshotId) {
         waited = Collections.max(
                 List.of(waited, scheduler.since(Objects.requireNonNull(failingSinceNanos.get(snapshotId)))));
-        return waited.compareTo(PATIENCE) >= 0
-                && waited.compareTo(retention.get()) >= 0;
+        return waited.compareTo(PATIENCE) >= 0 && waited.compareTo(retention.get()) >= 0;
     }
 
     private static String reasonOf(TidemarkException failure) {

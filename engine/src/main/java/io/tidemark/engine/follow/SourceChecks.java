@@ -66,8 +66,7 @@ final class SourceChecks {
     SourceChecks(Term term, Consumer<Findings> mend) {
         this.term = term;
         this.mend = mend;
-        this.passing =
-                new PassingOver(term.node().store(), term.scheduler(), () -> LONGEST_WORK_ON_HISTORY);
+        this.passing = new PassingOver(term.node().store(), term.scheduler(), () -> LONGEST_WORK_ON_HISTORY);
         this.retryNanos = term.scheduler().nanoTime();
         beginFirstPause();
     }

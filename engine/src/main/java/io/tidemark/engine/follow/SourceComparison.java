@@ -40,7 +40,8 @@ public final class SourceComparison {
 
     public SourceComparison(NodeContext node, TaskBoard board, Lifetime lifetime, TableState state) {
         this.node = node;
-        this.takers = new CensusTakers(node, new Workers(node.scheduler(), board, lifetime, state.id(), () -> {}), state);
+        this.takers =
+                new CensusTakers(node, new Workers(node.scheduler(), board, lifetime, state.id(), () -> {}), state);
         this.state = state;
         this.following = Objects.requireNonNull(state.following());
     }

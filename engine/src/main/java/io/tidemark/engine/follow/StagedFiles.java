@@ -182,8 +182,7 @@ final class StagedFiles implements AutoCloseable {
     }
 
     private PackedFiles pack(List<SourceFile> files, CompletableFuture<Result> task) {
-        List<ParquetSource> footers = workers
-                .await(task, () -> false)
+        List<ParquetSource> footers = workers.await(task, () -> false)
                 .get(InspectFiles.Inspected.class)
                 .list();
         return PackedFiles.of(

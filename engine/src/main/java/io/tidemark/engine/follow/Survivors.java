@@ -1,11 +1,9 @@
 package io.tidemark.engine.follow;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.engine.source.SourceHead;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.source.Difference;
 import io.tidemark.engine.source.SourceFile;
+import io.tidemark.engine.source.SourceHead;
 import io.tidemark.store.Locations;
 import io.tidemark.store.ObjectStore;
 import java.util.HashMap;
@@ -16,7 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which of some snapshots need a file that the source has deleted, without the whole list of each. It goes by what they changed,
@@ -105,7 +105,10 @@ final class Survivors {
     }
 
     private List<Difference> changes(int from, int to) {
-        List<Difference> known = IntStream.range(from, to).takeWhile(knownChanges::containsKey).mapToObj(knownChanges::get).toList();
+        List<Difference> known = IntStream.range(from, to)
+                .takeWhile(knownChanges::containsKey)
+                .mapToObj(knownChanges::get)
+                .toList();
         if (!known.isEmpty()) {
             return known;
         }

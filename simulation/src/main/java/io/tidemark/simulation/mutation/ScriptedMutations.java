@@ -96,6 +96,18 @@ final class ScriptedMutations {
                             new Edit("EncodedChange", "Smile.requireReadable(start, Start.class, level);", ""))
                     .shownBy("ReadBackTest#aRecordThatCannot*"),
             new Mutation(
+                            "follow-inherited-deletes",
+                            "A server compares a table whose deletes an earlier release may have lost before it answers",
+                            "Answer at once",
+                            new Edit("InheritedDeletes", "state.tail().log().sourceKey() != null", "false"))
+                    .shownBy("FollowedUpsertsTest#untilThen*"),
+            new Mutation(
+                            "follow-ahead-of-a-cleanup",
+                            "A snapshot that was read ahead is recorded only once the source has lost all before it",
+                            "Record it at once",
+                            new Edit("Mirror", "beforeRecording.run();", ""))
+                    .shownBy("OutrunFollowerTest#gettingAhead*"),
+            new Mutation(
                             "deletes-read-back",
                             "A new record of deletes is read before it is recorded",
                             "Record it unread",

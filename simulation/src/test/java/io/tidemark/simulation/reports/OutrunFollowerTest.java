@@ -4,13 +4,11 @@ import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import io.tidemark.engine.follow.Follower;
 import io.tidemark.core.DamagedObjectException;
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.lookup.ReadOptions;
 import io.tidemark.format.run.Layout;
 import io.tidemark.simulation.cluster.Cluster;
@@ -26,7 +24,9 @@ import io.tidemark.timeline.state.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -149,7 +149,8 @@ class OutrunFollowerTest {
             assertThat(endOfARead(story)).isCompleted();
 
             assertThat(story.client.process().since(startNanos)).isGreaterThan(Follower.PATIENCE);
-            assertThat(story.state().following().position().id()).isEqualTo(story.cluster.source().history().getLast());
+            assertThat(story.state().following().position().id())
+                    .isEqualTo(story.cluster.source().history().getLast());
         });
     }
 
@@ -196,7 +197,8 @@ class OutrunFollowerTest {
     }
 
     private static CompletableFuture<?> beginRead(Story story) {
-        return story.client.ask("catch up", (server, _) -> server.source(Cluster.TABLE).beginCatchUp());
+        return story.client.ask(
+                "catch up", (server, _) -> server.source(Cluster.TABLE).beginCatchUp());
     }
 
     private static CompletableFuture<?> endOfARead(Story story) {

@@ -46,7 +46,9 @@ final class InheritedDeletes {
 
     /** It does not wait, but begins the comparison that is missing. */
     boolean areRight(TableState state, long instant) {
-        if (!mayBeLost(state) || !(state.snapshots().floorKey(instant) instanceof Long snapshot) || snapshot >= rightFrom.get()) {
+        if (!mayBeLost(state)
+                || !(state.snapshots().floorKey(instant) instanceof Long snapshot)
+                || snapshot >= rightFrom.get()) {
             return true;
         }
         CompletableFuture<Verdict> verdict = verdictOn(state, snapshot);
@@ -100,7 +102,9 @@ final class InheritedDeletes {
         CompletableFuture<Verdict> verdict = bySnapshot.get(snapshot);
         if (verdict == null
                 || verdict.isCompletedExceptionally()
-                || (verdict.isDone() && !verdict.resultNow().right && scheduler.since(verdict.resultNow().dueNanos).isPositive())) {
+                || (verdict.isDone()
+                        && !verdict.resultNow().right
+                        && scheduler.since(verdict.resultNow().dueNanos).isPositive())) {
             verdict = scheduler.forAll(() -> scheduler.fork(() -> compare(state, snapshot)));
             bySnapshot.put(snapshot, verdict);
         }
@@ -132,6 +136,7 @@ final class InheritedDeletes {
     }
 
     private static TidemarkException refusal(TableState state, Verdict verdict) {
-        return ErrorCode.UNAVAILABLE.error("An earlier release may have lost deletes of table '" + state.name() + "'. " + verdict.problem);
+        return ErrorCode.UNAVAILABLE.error(
+                "An earlier release may have lost deletes of table '" + state.name() + "'. " + verdict.problem);
     }
 }

@@ -1,14 +1,13 @@
 package io.tidemark.engine.cluster.server;
 
-import io.tidemark.timeline.change.LevelRaised;
-import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
-import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.ErrorCode;
+import io.tidemark.core.FeatureLevel;
 import io.tidemark.core.Moment;
 import io.tidemark.core.Scheduler;
 import io.tidemark.core.SharedRuns;
 import io.tidemark.core.TidemarkException;
 import io.tidemark.engine.command.FollowCommand;
+import io.tidemark.engine.command.FollowCommand.GoOnCatchingUp;
 import io.tidemark.engine.follow.Findings;
 import io.tidemark.engine.follow.Follower;
 import io.tidemark.engine.follow.SourceComparison;
@@ -17,6 +16,7 @@ import io.tidemark.engine.source.Sources;
 import io.tidemark.engine.verify.SourceVerdict;
 import io.tidemark.format.schema.Column;
 import io.tidemark.store.Locations;
+import io.tidemark.timeline.change.LevelRaised;
 import io.tidemark.timeline.state.Following;
 import io.tidemark.timeline.state.Snapshot;
 import io.tidemark.timeline.state.SourceSnapshot;
@@ -370,8 +370,10 @@ public final class SourceView {
         long reached = instantIfRestingAndCurrent().orElseGet(this::awaitFollower);
         TableState known = table.known();
         // A later state may be the first that has logged deletes.
-        boolean mayBeOutdated = known.instant() < reached && known.header().level() < LevelRaised.FIRST_TO_KEEP_LOGGED_DELETES;
-        long instant = inheritedDeletes.awaitLatest(mayBeOutdated ? table.including(reached) : known, reached, table::fresh);
+        boolean mayBeOutdated =
+                known.instant() < reached && known.header().level() < LevelRaised.FIRST_TO_KEEP_LOGGED_DELETES;
+        long instant =
+                inheritedDeletes.awaitLatest(mayBeOutdated ? table.including(reached) : known, reached, table::fresh);
         requireNoOverwrite(instant);
         caughtUp = start;
         reachedAt.put(instant, start);
