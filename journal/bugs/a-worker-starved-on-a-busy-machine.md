@@ -8,6 +8,8 @@
 `Starvation` reads the kernel's times for the worker's threads. If they got under a quarter of a core while waiting for one, new tasks and their forks start at normal priority for 30 s.
 A thread cannot raise its own priority, so a task that has begun ends at the low one.
 
+Beside the six loops, that build now ended in 69 s, with a longest pause of 0.7 s. The old code ran at the same time on another core, and was at 0% after over a minute, with a pause of 6.4 s.
+
 **Cost.** On such a machine builds compete with servers as equals, though they still stand still for writes. Collections take longer with a thread fewer.
 
 **Tests.** `StarvationTest`, `LocalClusterTest`, which reads the real priorities, and `ManyDeletesTest` with no opt-out.

@@ -18,4 +18,13 @@ Release 461ac376 and 616be27e ran by turns on MinIO, three times each, on 32 cor
 No cost shows here. In both versions the build slows writes by far more than the promised 20%, at three times the standard ingest.
 
 At S3's delay, with `--store-delay` in place of `--minio` and `--min-commits 100`, a whole run took 76, 72 and 70 s with 461ac376, and **107, 104 and 106 s** with f3a16d00. The imports took 1.2 to 1.5 s in both.
-Our filter dropped the other figures, so we do not know which phase is slower. The benchmark repeats its builds until it has enough commits, so one more round could also explain it. Lookups were not timed again.
+That is the price of [ending stale reads](../bugs/a-panel-outlived-its-end.md) in 164309c6. A panel on one machine vouches for no fresh read, so each lookup asks the store, and the benchmark ends by looking up a key of every commit.
+
+In one run of each on seven crowded cores, the builds took 56 s with 461ac376 and 54 s with a5d740c0, but those last lookups took 46 and 85 s. Stack samples had them waiting in `LogEnd.inStore`.
+A smaller pair under that sampling showed no difference, so we timed the lookups alone, with `bench build --quiet --together --store-delay --rows 200000 --workers 2 --checks 1500`.
+
+| Version | The lookups, s |
+| --- | --- |
+| 461ac376 | 5.5 |
+| a5d740c0 | 26.7 |
+| a5d740c0, each node with a `TIDEMARK_MACHINE` of its own | 4.9 |
