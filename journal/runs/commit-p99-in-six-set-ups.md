@@ -18,7 +18,7 @@ Writers had two cores. On MinIO the nodes had two and MinIO two, and on a folder
 | a5d740c0 | Folder, narrow, 10 million | 2,039, 2,028 | 44, 50 | 13 (-3 to 25) | -3 | 1.5 |
 | With rests | MinIO, wide, 500,000 | 2,066, 2,146 | 87, 97 | 12 (3 to 25) | 1 | 5.6 |
 | With rests and 16068d0b | MinIO, narrow, 2 million | 3,388, 3,553 | 81, 92 | 13 (6 to 25) | 1 | 4.7 |
-@FN@
+| With rests and 16068d0b | Folder, narrow, 10 million | 2,039, 2,058 | 40, 45 | 12 (2 to 22) | -1 | 3.0 |
 
 "With rests" is the code of fa7ad6ff and 10fcb31c. The fourth run had a smaller table so that 20 slower cycles would fit, and still took 23 minutes. One more start failed at once on a repeated flag.
 So there was no time for wide rows on a folder, the followed table or S3's delay.
@@ -28,7 +28,7 @@ So there was no time for wide rows on a folder, the followed table or S3's delay
 After the first run, builds on the sequencer's machine got a rest of 0.5 s in about 0.9 s while commits flow. The idea was that fewer writes meet what no stop recalls.
 A rest is long beside the gap between writes on purpose. Standing still just before each expected write would suit the benchmark's evenly spaced writers and few others.
 
-**Builds take two to three times as long, and no gain can be told from chance.** The lists of all commits say why.
+**Builds took two to three times as long, and no gain could be told from chance, so the rests of 10fcb31c were taken out again.** The code that remains was not measured. The lists of all commits say why.
 
 - Writers of parts were 4 to 8% slower even at their tenth percentile, with rests or without. Writers that only name a file were not, with narrow rows. We take that for the index entries, which idle windows lack, and no yielding removes it.
 - On MinIO the p99 is mostly set by the one writer in twenty that names a file. A side has only 100 to 180 of those, so the interval ends 12 to 15 points above the rise.

@@ -118,7 +118,7 @@ public final class LimitedStore extends ForwardingStore {
         }
 
         private Runnable takePlace() {
-            // Other lanes go on while builds rest, and can use the place meanwhile.
+            // Other lanes may go on while builds stand still, and can use the place meanwhile.
             scheduler.giveWay();
             return scheduler.await(limit.askForPlace(lane, urgent.getAsBoolean()));
         }

@@ -14,11 +14,6 @@ public final class YieldingScheduler implements Scheduler {
     private static final double LEAST_SHARE_TO_EXPECT_MORE = 0.01;
     private static final long OFFER_GAP_NANOS = Duration.ofMillis(1).toNanos() / 4;
 
-    private static final Duration REST = Duration.ofMillis(500);
-    private static final Duration LEAST_BETWEEN_RESTS = Duration.ofMillis(300);
-    /** A stop shields a write better, so rests must not use up the time for stops. */
-    private static final double MOST_SHARE_TO_REST = 0.7;
-
     private record Stop(long untilNanos, CompletableFuture<Boolean> lifted) {}
 
     private final Scheduler inner;
@@ -27,14 +22,12 @@ public final class YieldingScheduler implements Scheduler {
     private final BusyShare stopped;
     private final ThreadLocal<long[]> offeredNanos = ThreadLocal.withInitial(() -> new long[] {nanoTime()});
     private volatile boolean expectsStops;
-    private long restDueNanos;
 
     /** @param mostShareOfTime for standing still, however many writes and servers ask for it */
     public YieldingScheduler(Scheduler inner, double mostShareOfTime) {
         this.inner = inner;
         this.mostShareOfTime = mostShareOfTime;
         this.stopped = new BusyShare(inner.nanoTime());
-        this.restDueNanos = inner.nanoTime();
     }
 
     @Override
@@ -56,15 +49,6 @@ public final class YieldingScheduler implements Scheduler {
         expectsStops = stopped.value(now) > LEAST_SHARE_TO_EXPECT_MORE;
         if (replaced != null) {
             replaced.lifted().complete(true);
-        }
-    }
-
-    /** No stop recalls an upload or a collection, and some writers give no notice. Rests let fewer writes meet those. */
-    public synchronized void restIfDue() {
-        long now = nanoTime();
-        if (now - restDueNanos >= 0 && stopped.value(now) <= MOST_SHARE_TO_REST) {
-            restDueNanos = now + REST.plus(LEAST_BETWEEN_RESTS).toNanos();
-            set("a rest", REST);
         }
     }
 

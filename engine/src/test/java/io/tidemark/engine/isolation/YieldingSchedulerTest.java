@@ -83,17 +83,6 @@ class YieldingSchedulerTest {
         assertThat(clock.coreOffers).isZero();
     }
 
-    @Test
-    void restsTakeOverHalfOfTheTimeAndLeaveAThird() {
-        int worked = 0;
-        for (; clock.seconds() < 60; worked++) {
-            standstill.restIfDue();
-            standstill.giveWay();
-            clock.sleep(Duration.ofMillis(100));
-        }
-        assertThat(worked).isBetween(200, 300);
-    }
-
     private void work(int tenthsOfAMillisecond) {
         for (int i = 0; i < tenthsOfAMillisecond; i++) {
             clock.sleep(Duration.ofNanos(100_000));

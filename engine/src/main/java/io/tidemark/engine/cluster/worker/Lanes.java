@@ -63,9 +63,6 @@ final class Lanes {
         if (besideServer) {
             standstill.set(server, Duration.ofNanos(reply.standstillNanos()));
             standstillOfBuilds.set(server, Duration.ofNanos(reply.standstillNanos()));
-            if (reply.standstillNanos() > 0 && reply.commitsPerSecond() > 0) {
-                standstillOfBuilds.restIfDue();
-            }
         }
         if (reply.rooms() != null) {
             limits.heed(server, reply.rooms());

@@ -69,17 +69,6 @@ class LanesTest {
     }
 
     @Test
-    void aBuildRestsBeyondTheEndOfAWrite() {
-        long startNanos = scheduler.nanoTime();
-        lanes.heed("server", true, STOP);
-        lanes.heed("server", true, GO);
-
-        build.scheduler().giveWay();
-
-        assertThat(scheduler.since(startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(500));
-    }
-
-    @Test
     void onlyUpkeepThatIsBehindEscapesTheLowPriority() {
         assertThat(Lane.values()).allMatch(lane -> forksAtLowPriority(lane, false));
         assertThat(Lane.values())
