@@ -39,3 +39,5 @@ Two siblings turned up: a stream that joins the table before `foreachBatch`, and
 **The cost.** A statement on a stale cache is refused until the table is refreshed, and a refused epoch ends its stream. By reading, a server of an earlier release takes the property for a writer's own note, so such an append then conflicts with any other commit and is tried again.
 
 **The tests** are `SparkExtensionTest.aMergeThatReadsCachedRowsReplacesNoLaterRow` and `aStreamThatReadsThroughAnotherSessionReplacesNoLaterRow`.
+
+A second outside test found that the connector passed over `FROM s INSERT … INSERT …`, since it looked only at the root of a plan. It now looks inside a union too. `SparkExtensionTest` has that case.

@@ -16,3 +16,5 @@ The wait is 4.3 s, just over the latest reply to a ping that counts. None of thi
 **Cost.** Fresh reads of all tables ask the store for those 8 s. A sequencer that answers no ping for 4.3 s loses its table.
 
 **Test.** `CutOffSequencerTest.aServerThatReachesNoOtherNodeCommitsWithASecondToSpare`.
+
+**A bug of this fix.** `SuccessionTest` demands that a busy sequencer outlasts five seconds of missed pings. So the wait is now 5.3 s, and both tests pass unchanged.

@@ -254,6 +254,7 @@ class SparkExtensionTest {
         String merge = "MERGE INTO $t USING (SELECT 1L k) ON id = -k WHEN NOT MATCHED ";
         for (String sql : List.of(
                 "INSERT INTO $t (id) VALUES (1)",
+                "FROM (SELECT 1L k) INSERT INTO $t (id) SELECT k INSERT INTO $t (id) SELECT k",
                 "WITH s AS (SELECT 1 id) INSERT INTO $t BY NAME SELECT * FROM s",
                 merge + "THEN INSERT (id) VALUES (k)",
                 merge + "AND k > 5 THEN INSERT (id) VALUES (5) WHEN NOT MATCHED THEN INSERT (id) VALUES (k)")) {

@@ -6,6 +6,8 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.plans.logical.WithCTE;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
@@ -29,6 +31,10 @@ public final class TidemarkExtensions implements SparkSessionExtensionsProvider 
 
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
+            // One statement with several inserts is a union of them.
+            if (plan instanceof Union || plan instanceof WithCTE) {
+                return plan.mapChildren(this::apply);
+            }
             try {
                 if (plan instanceof AppendData append
                         && append.table() instanceof DataSourceV2Relation target

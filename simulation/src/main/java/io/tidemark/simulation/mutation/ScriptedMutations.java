@@ -24,6 +24,12 @@ final class ScriptedMutations {
                             new Edit("CommitLoader", "stores.requireClaimBeside(location)", "{}"))
                     .shownBy("BlankStoreTest#noCommit*"),
             new Mutation(
+                            "retired-meanwhile",
+                            "A commit is refused if a store was retired since it began to read",
+                            "Record it",
+                            new Edit("Sequencer", "request.premise().run();", ""))
+                    .shownBy("SeveralStoresTest#aCommitThatReadItsPart*"),
+            new Mutation(
                             "write-claim",
                             "Any other write succeeds only beside the claim",
                             "Believe the put",

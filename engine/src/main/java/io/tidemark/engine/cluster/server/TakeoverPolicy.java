@@ -42,7 +42,7 @@ final class TakeoverPolicy {
      * A sequencer that misses pings but still writes is most likely busy, and a takeover would only add to the load. No
      * silence is borne for longer, which leaves time to ask it to pause and for the fence within the promised 8 s.
      */
-    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(4300);
+    private static final Duration SILENCE_WHILE_WRITING = Duration.ofMillis(5300);
 
     /** A log that has not grown for this long has stopped. */
     private static final Duration STILL_LOG = Duration.ofMillis(800);
