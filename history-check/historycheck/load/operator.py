@@ -102,11 +102,11 @@ class Builder(Client):
         return {"seen": f"{table['id']}:{table['instant']}"}
 
 
-def add_column(client: Client) -> None:
+def add_column(client: Client, note: Json | None = None) -> None:
     """Adds the next column, if one is left. Writers and builders use it from then on, through any server."""
     session = client.session
     if name := next((name for name in ADDED_TYPES if name not in session.columns), None):
-        if client.insist("add_column", {"name": name, "type": ADDED_TYPES[name]}).ok:
+        if client.insist("add_column", {"name": name, "type": ADDED_TYPES[name]}, note).ok:
             session.columns = [*session.columns, name]
 
 

@@ -19,10 +19,11 @@ def recycle(run: Run) -> None:
         table = Table(f"{name}#{life}", ["id"], ids, retain_seconds=60, request_seconds=86400, most_rows_per_part=1)
         reused = name in last_owners
         owner = last_owners[name] = Client(Session(run, table), "owner")
-        certain = _is_certain(owner, "create_table", table.definition(), {"tag": f"{life:032x}"} if reused else {})
+        tag = {"tag": f"{life:032x}"} if reused else {}
+        certain = _is_certain(owner, "create_table", table.definition(), tag)
         writer = Writer(owner.session, f"life{life}", owner.random.choice(run.servers))
         writer.preload()
-        add_column(owner)
+        add_column(owner, tag)
         writer.write()
         for server in run.servers:
             owner.call("scan", {}, server=server)
