@@ -1,6 +1,6 @@
 # The journal
 
-`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md) and [those for crashes](runs/what-the-fixes-for-crashes-cost.md).
+`decisions/` has one entry for each design decision, with the options that lost and their numbers. `bugs/` has the bugs, how they were found and what was wrong. `runs/` has the output of benchmarks, such as [what the fixes for lost data cost](runs/what-the-fixes-for-lost-data-cost.md), [those for crashes](runs/what-the-fixes-for-crashes-cost.md), [what drafts of slots cost](runs/what-drafts-of-slots-cost.md) and [commit p99 in six set-ups](runs/commit-p99-in-six-set-ups.md).
 An entry tells of its own time, and [the manual](../README.md#documentation) of today. The subjects below are model-labelled.
 
 - [Building an index](#building-an-index)
@@ -55,10 +55,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A list of over 64 MiB of keys stopped its index](bugs/a-long-list-stopped-its-index.md)
 - [A lost store set a build's progress back](bugs/a-lost-store-set-a-builds-progress-back.md)
 - [A limit that was adjusted often stopped a build](bugs/a-wavering-limit-stopped-a-build.md)
+- [A worker starved on a busy machine](bugs/a-worker-starved-on-a-busy-machine.md)
 - [Builds held memory that was in no account](bugs/builds-held-memory-in-no-account.md)
+- [Builds stopped yielding under heavier ingest](bugs/builds-stopped-yielding-under-heavier-ingest.md)
 - [The duplicate keys of a huge table were never counted](bugs/duplicates-of-a-huge-table-were-never-counted.md)
 - [An object that was throttled for good was waited for without end](bugs/endless-throttling-was-waited-for.md)
+- [One crashing worker failed a build, and one ban failed others](bugs/one-crashing-worker-failed-a-build.md)
 - [One lost piece restarted a whole backfill](bugs/one-lost-piece-restarted-a-backfill.md)
+- [Redone pieces escaped the rate limit](bugs/redone-pieces-escaped-the-rate-limit.md)
 - [`verify` called a sound index wrong after a large delete](bugs/verify-called-a-sound-index-wrong.md)
 - [`verify` of a large table missed duplicates among upserted rows](bugs/verify-missed-duplicates-among-upserts.md)
 - [`verify` called an index exact from its cache](bugs/verify-trusted-its-cache.md)
@@ -87,12 +91,14 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A drop forgot its last requests, and a fast clock forgot them all](bugs/a-drop-forgot-its-last-requests.md)
 - [A drop saves no request ids if all of a table's receipts are archived](bugs/a-drop-saves-no-requests-if-all-receipts-are-archived.md)
 - [A dropped table acknowledged its successor's commit](bugs/a-dropped-table-acknowledged-its-successors-commit.md)
+- [A first try was taken for a late copy](bugs/a-first-try-was-taken-for-a-late-copy.md)
 - [A half-closing client could not mend a commit](bugs/a-half-closing-client-could-not-mend-a-commit.md)
 - [A half-closing client gets 503 after a rejection](bugs/a-half-closing-client-gets-503.md)
 - [A jumping clock forgot a dropped table's requests](bugs/a-jumping-clock-forgot-a-dropped-tables-requests.md)
 - [A kill left an upload on the disk](bugs/a-kill-left-an-upload-on-the-disk.md)
 - [A late copy of a request with no header put a setting back](bugs/a-late-bare-request-put-a-setting-back.md)
 - [A late copy of a request with no header undid a drop or a rejection](bugs/a-late-bare-request-undid-a-drop.md)
+- [A late `clean` expired later instants](bugs/a-late-clean-expired-later-instants.md)
 - [A late commit passed the old table's guard](bugs/a-late-commit-passed-the-old-tables-guard.md)
 - [A late creation outlasted 16 tables of its name](bugs/a-late-creation-outlasted-16-tables.md)
 - [A late drop ignored what its sender saw](bugs/a-late-drop-ignored-what-its-sender-saw.md)
@@ -168,6 +174,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A covered lookup in address order read data files](bugs/a-covered-lookup-by-address-read-data.md)
 - [A folder's rows were in no cache](bugs/a-folders-rows-were-in-no-cache.md)
 - [A frequent value in index order took quadratic time](bugs/a-frequent-value-in-order-was-quadratic.md)
+- [A long name failed the lookups of its index](bugs/a-long-name-failed-lookups.md)
 - [A lookup dropped a column of its file of values](bugs/a-lookup-dropped-a-column-of-its-values.md)
 - [A lookup failed on a run that it had just had discarded](bugs/a-lookup-failed-on-a-run-that-it-had-discarded.md)
 - [A lookup passed over a misspelt column](bugs/a-lookup-passed-over-a-misspelt-column.md)
@@ -183,6 +190,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [An Arrow read outlived its caller](bugs/an-arrow-read-outlived-its-caller.md)
 - [An empty reply counted as done, and a gateway's 404 as absent](bugs/an-empty-reply-counted-as-done.md)
 - [An error was read as a row](bugs/an-error-was-read-as-a-row.md)
+- [An unreadable value stopped other reads and deletions](bugs/an-unreadable-value-stopped-other-reads-and-deletions.md)
 - [Bytes were looked up as their Base64](bugs/bytes-were-looked-up-as-their-base64.md)
 - [Lookups failed while a shard was rebuilt](bugs/lookups-failed-while-a-shard-was-rebuilt.md)
 - [One time gave two instants](bugs/one-time-gave-two-instants.md)
@@ -212,10 +220,12 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A brief denial expired followed snapshots](bugs/a-brief-denial-expired-followed-snapshots.md)
 - [A build beside a flood of followed files](bugs/a-build-beside-a-flood-of-followed-files.md)
 - [A change of columns was recorded in pieces](bugs/a-change-of-columns-was-recorded-in-pieces.md)
+- [A Delta log that was cleaned during `verify` was called damaged](bugs/a-cleaned-delta-log-was-called-damaged.md)
 - [A dropped partition column was null](bugs/a-dropped-partition-column-was-null.md)
 - [A followed column was null, or had another value than in Spark](bugs/a-followed-column-was-null-or-stale.md)
 - [A followed table believed its writers](bugs/a-followed-table-believed-its-writers.md)
 - [A followed table differed from its source](bugs/a-followed-table-differed-from-its-source.md)
+- [A follower chased its source's cleanup](bugs/a-follower-chased-a-cleanup.md)
 - [A follower guessed what its source still had](bugs/a-follower-guessed-what-its-source-still-had.md)
 - [A lake that hung stopped other tables' commits](bugs/a-hanging-lake-stopped-other-tables.md)
 - [A late doubt stopped all comparisons](bugs/a-late-doubt-stopped-all-comparisons.md)
@@ -231,6 +241,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A scan missed an overwritten manifest](bugs/a-scan-missed-an-overwritten-manifest.md)
 - [A source erased its partitions, and overwritten rows came back](bugs/a-source-erased-its-partitions.md)
 - [A vacuum during an inquiry failed a build](bugs/a-vacuum-during-an-inquiry-failed-a-build.md)
+- [A waiting read cost a snapshot](bugs/a-waiting-read-cost-a-snapshot.md)
 - [An empty version hint stopped following](bugs/an-empty-version-hint-stopped-following.md)
 - [An older Delta table confused two spellings](bugs/an-older-delta-table-confused-two-spellings.md)
 - [An upgrade expired a followed table's history](bugs/an-upgrade-expired-followed-history.md)
@@ -238,6 +249,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [First deletes were lost beside a covering index](bugs/first-deletes-were-lost-beside-a-covering-index.md)
 - [Following stopped on ordinary tables](bugs/following-stopped-on-ordinary-tables.md)
 - [Moving twins undid a follower's deletes](bugs/moving-twins-undid-a-followers-deletes.md)
+- [New servers served a table that an earlier release had spoiled](bugs/new-servers-served-a-spoiled-table.md)
 - [One file of equality deletes exhausted every worker](bugs/one-file-of-equality-deletes-exhausted-every-worker.md)
 - [One lost request held a followed table's reads after an outage](bugs/one-lost-request-held-a-followed-tables-reads.md)
 - [One vacuumed file expired whole versions](bugs/one-vacuumed-file-expired-whole-versions.md)
@@ -329,6 +341,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Flink trusted a key at a snapshot with duplicates](bugs/flink-trusted-a-key-with-old-duplicates.md)
 - [Flink was taken for Spark, and dropped -0.0](bugs/flink-was-taken-for-spark.md)
 - [Flink's delete files outlasted a purge](bugs/flinks-delete-files-outlasted-a-purge.md)
+- [Flink's lookup join failed on nested keys and on text that is not UTF-8](bugs/flinks-join-failed-on-nested-and-raw-keys.md)
 - [Flink's join went blind after its index changed](bugs/flinks-join-went-blind-after-its-index-changed.md)
 - [Flink's retries mixed up maps](bugs/flinks-retries-mixed-up-maps.md)
 - [Flink's retries took a failure for no match](bugs/flinks-retries-took-a-failure-for-no-match.md)
@@ -353,6 +366,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [PyIceberg skipped a row group of zeros](bugs/pyiceberg-skipped-a-row-group-of-zeros.md)
 - [PyIceberg's infinite literal was refused](bugs/pyicebergs-infinite-literal-was-refused.md)
 - [PyIceberg's overwrite of a path's 0 only appended](bugs/pyicebergs-overwrite-only-appended.md)
+- [Python's client refused values of NumPy and pandas](bugs/python-refused-the-values-of-data-frames.md)
 - [Readers got a manifest list that was cut short](bugs/readers-got-a-cut-manifest-list.md)
 - [Iceberg's readers passed our missing manifests](bugs/readers-passed-our-missing-manifests.md)
 - [Repair failed on a table that Iceberg cannot describe](bugs/repair-failed-where-iceberg-has-no-view.md)
@@ -396,6 +410,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A broken page of numbers was imported](bugs/a-broken-page-of-numbers-was-imported.md)
 - [A column of doubles was guessed as text](bugs/a-column-of-doubles-was-guessed-as-text.md)
 - [A column with no value refused a folder](bugs/a-column-with-no-value-refused-a-folder.md)
+- [A deletion took every cell of a JSON row for a value](bugs/a-deletion-took-every-cell-for-a-value.md)
 - [A new table's first file with durations got 503](bugs/a-first-commit-with-durations-got-503.md)
 - [A flipped bit in an imported file gave another value](bugs/a-flipped-bit-in-an-import-gave-another-value.md)
 - [A float condition was rounded](bugs/a-float-condition-was-rounded.md)
@@ -404,6 +419,8 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A header with no letter or digit ran into the rows](bugs/a-header-of-signs-ran-into-the-rows.md)
 - [A CSV header with no place for our mark was taken for ours](bugs/a-header-with-no-mark-was-taken-for-ours.md)
 - [A CSV row that waited for its header was not counted](bugs/a-held-csv-row-was-not-counted.md)
+- [A Java map wiped a field that it did not name](bugs/a-java-map-wiped-a-field.md)
+- [A JSON number passed for text in a file of values](bugs/a-json-number-passed-for-text.md)
 - [A large import still holds commits](bugs/a-large-import-still-holds-commits.md)
 - [A later part of a commit wiped an earlier one](bugs/a-later-part-wiped-an-earlier-one.md)
 - [A limited token read a dropped table's file](bugs/a-limited-token-read-a-dropped-tables-file.md)
@@ -421,15 +438,20 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A refused import left its table](bugs/a-refused-import-left-its-table.md)
 - [A reordered import cannot be told from a rotten copy](bugs/a-reordered-import-cannot-be-told-from-a-rotten-copy.md)
 - [A struct that lacked a field wiped it](bugs/a-struct-that-lacked-a-field-wiped-it.md)
+- [A table was made without its guesses](bugs/a-table-was-made-without-its-guesses.md)
 - [A file called .tsv got commas](bugs/a-tsv-file-got-commas.md)
 - [A unit of durations was recorded for any field](bugs/a-unit-was-recorded-for-any-field.md)
+- [A write dropped a new level of folders](bugs/a-write-dropped-a-level-of-folders.md)
 - [A write of durations failed in an upgrade](bugs/a-write-of-durations-failed-in-an-upgrade.md)
+- [A write through a link lost its path's value](bugs/a-write-through-a-link-lost-a-value.md)
 - [A write wiped an added column](bugs/a-write-wiped-an-added-column.md)
 - [A write wiped values that it did not mention](bugs/a-write-wiped-values-that-it-did-not-mention.md)
+- [An earlier import lost its guesses with its first file](bugs/an-earlier-import-lost-its-guesses-with-its-first-file.md)
 - [A table that an earlier release imported took 007 for 7](bugs/an-earlier-import-took-007-for-7.md)
 - [An explicit refuse was ignored](bugs/an-explicit-refuse-was-ignored.md)
 - [An import called a rewritten file taken](bugs/an-import-called-a-rewritten-file-taken.md)
 - [An import kept part 9 over part 10](bugs/an-import-kept-part-9-over-part-10.md)
+- [An import passed over a file that was given up](bugs/an-import-passed-over-a-file-that-was-given-up.md)
 - [A repeated import trusted an equal footer](bugs/an-import-trusted-an-equal-footer.md)
 - [An imported file disagreed with its partition](bugs/an-imported-file-disagreed-with-its-partition.md)
 - [An upload wiped a column of paths](bugs/an-upload-wiped-a-column-of-paths.md)
@@ -445,6 +467,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [fastparquet's values were cut at a slash](bugs/fastparquet-values-were-cut-at-a-slash.md)
 - [Files of a first commit wiped each other](bugs/files-of-a-first-commit-wiped-each-other.md)
 - [JSON dropped an entry of a map](bugs/json-dropped-an-entry-of-a-map.md)
+- [Nanoseconds mixed with milliseconds inside structs and with no statistics](bugs/nanoseconds-mixed-inside-structs-and-with-no-statistics.md)
 - [Nanoseconds mixed with milliseconds in a declared column](bugs/nanoseconds-mixed-with-milliseconds-in-a-declared-column.md)
 - [Old imports and appended files escaped the guards](bugs/old-imports-escaped-the-guards.md)
 - [Times of day from 0.1.0 mixed their units](bugs/old-times-of-day-mixed-their-units.md)
@@ -454,6 +477,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [`--output` lost lines and modes](bugs/output-files-lost-lines-and-modes.md)
 - [Partitions that were imported one by one lost their column](bugs/partitions-that-were-imported-one-by-one-lost-their-column.md)
 - [Paths gave other values than their writer meant](bugs/paths-gave-other-values.md)
+- [Polars' Int128 became bytes](bugs/polars-int128-became-bytes.md)
 - [Quotes alone did not show whose CSV it was](bugs/quotes-alone-did-not-show-whose-csv-it-was.md)
 - [Times of day that had all been replaced were refused for good](bugs/replaced-times-of-day-were-refused-for-good.md)
 - [Sparse columns of Polars passed the guards](bugs/sparse-columns-of-polars-passed-the-guards.md)
@@ -466,6 +490,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Files that could never be read got in](bugs/unreadable-files-got-in.md)
 - [`--values-from` took the quotes of CSV for part of the values](bugs/values-from-took-csv-as-it-stood.md)
 - [Write dropped the values in a path](bugs/write-dropped-the-values-in-a-path.md)
+- [`write` refused a scan's JSON](bugs/write-refused-a-scans-json.md)
 
 ## Parquet and the formats of runs
 
@@ -505,6 +530,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A brief denial let a sound file be given up](bugs/a-brief-denial-gave-up-a-sound-file.md)
 - [A checkpoint that wrote many keys twice never committed](bugs/a-checkpoint-that-wrote-many-keys-twice-never-committed.md)
 - [A cluster was started inside its store](bugs/a-cluster-was-started-inside-its-store.md)
+- [A commit landed after its store was retired](bugs/a-commit-landed-after-its-store-was-retired.md)
 - [A compaction lands in a blank store](bugs/a-compaction-lands-in-a-blank-store.md)
 - [A copy of the main store deleted the live cluster's files](bugs/a-copy-of-the-main-store-deleted-live-files.md)
 - [A node of another store, or of a copy, took live work](bugs/a-copy-of-the-store-took-live-work.md)
@@ -530,6 +556,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A merge could take a lost history's receipt](bugs/a-merge-took-a-lost-historys-receipt.md)
 - [A new node started a cluster on a mount point](bugs/a-new-node-started-on-a-mount-point.md)
 - [A plain repair brought a deleted row back](bugs/a-plain-repair-undid-a-delete.md)
+- [A repair did without a sound spare](bugs/a-repair-did-without-a-sound-spare.md)
 - [A repair missed what cleanup had taken](bugs/a-repair-missed-what-cleanup-had-taken.md)
 - [A repair reported a key set that had just been made again](bugs/a-repair-reported-a-key-set-just-made-again.md)
 - [A repaired vector was dated too late](bugs/a-repaired-vector-was-dated-too-late.md)
@@ -540,6 +567,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A restore used instants again](bugs/a-restore-uses-instants-again.md)
 - [A restored job missed its commit of the first release](bugs/a-restored-job-missed-its-commit-of-the-first-release.md)
 - [A restored folder store was readable by all users](bugs/a-restored-store-was-readable-by-all.md)
+- [A retirement woke no resting table](bugs/a-retirement-woke-no-resting-table.md)
 - [A rotten delete file for Iceberg readers was never mended](bugs/a-rotten-delete-file-was-never-mended.md)
 - [A rotten output lost its inputs](bugs/a-rotten-output-lost-its-inputs.md)
 - [A second give-up killed the newer version of a row](bugs/a-second-give-up-killed-the-newer-row.md)
@@ -552,6 +580,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A trial took the live stores when only a worker had been upgraded](bugs/a-trial-took-live-stores-beside-an-upgraded-worker.md)
 - [A worker that ran through a restore left a superseded row alive](bugs/a-worker-remembered-a-lost-history.md)
 - [A write makes folders on the mount point](bugs/a-write-makes-folders-on-the-mount-point.md)
+- [An added column kept a lost file lost](bugs/an-added-column-kept-a-lost-file-lost.md)
 - [An emptied store was listed as empty](bugs/an-emptied-store-was-listed-as-empty.md)
 - [A backup of several stores from 0.3.0 could not move](bugs/an-old-backup-could-not-move.md)
 - [A descriptor from a backup led back to the old log](bugs/an-old-descriptor-led-back-to-the-old-log.md)
@@ -631,6 +660,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Cleanup deleted the inputs of two lost compactions](bugs/cleanup-deleted-the-inputs-of-two-lost-compactions.md)
 - [Cleanup trusted a rotten vector](bugs/cleanup-trusted-a-rotten-vector.md)
 - [Cleanup went on with no checkpoint](bugs/cleanup-went-on-with-no-checkpoint.md)
+- [Five things that cleanup lost sight of](bugs/five-things-that-cleanup-lost-sight-of.md)
 - [An export in place kept bounds of UUIDs](bugs/in-place-exports-kept-uuid-bounds.md)
 - [The rows that a drop kept could not be read after a long tail](bugs/kept-rows-could-not-be-read.md)
 - [Manifests kept the deletes that had been given up](bugs/manifests-kept-the-deletes-that-were-given-up.md)
@@ -736,6 +766,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [The status page showed another question's rows](bugs/the-status-page-showed-other-rows.md)
 - [Two clusters started in one folder](bugs/two-clusters-started-in-one-folder.md)
 - [Two guards refused what had worked](bugs/two-guards-refused-too-much.md)
+- [Two sides of a partition fought over the panel](bugs/two-sides-fought-over-the-panel.md)
 - [Urgent upkeep ran at low priority](bugs/urgent-upkeep-ran-at-low-priority.md)
 
 ## Tests, benchmarks and the code
@@ -775,6 +806,9 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Leads that got no fix](bugs/leads-that-got-no-fix.md)
 - [Seeds that failed by chance](bugs/seeds-that-failed-by-chance.md)
 - [Tests raced with a running node](bugs/tests-raced-with-a-running-node.md)
+- [The failover check built its index only once](bugs/the-failover-check-built-only-once.md)
+- [The judge misplaced a commit in doubt](bugs/the-judge-misplaced-a-commit-in-doubt.md)
+- [The judge held a refusal against another try's parts](bugs/the-judge-read-another-trys-parts.md)
 - [The simulation forgot what a repair expires](bugs/the-simulation-forgot-what-a-repair-expires.md)
 - [The simulation took any pin for a build's cut](bugs/the-simulation-took-any-pin-for-a-cut.md)
 - [Two checks forbade the repair of a missing vector](bugs/two-checks-forbade-the-repair-of-a-missing-vector.md)

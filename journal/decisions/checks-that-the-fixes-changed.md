@@ -10,7 +10,7 @@ Most fixes since 461ac376 only added tests. These changed a judge or a check. Ea
 | `Deleter` accepts a failed deletion | Laxer at first. It now needs a fault of that very deletion and a failure in the log, and is confirmed. |
 | `judge/wipes.py` and the oracle call a wiped value a violation | Stricter on wipes. At first any value that was ever sent for a key was a ground for a refusal. The judge was then tightened and found stricter: two new doctored records fail with the old one. |
 | `Auditor` allows for sabotage of both copies of a record of deletes | Laxer at first, since it skipped its scan. It now excuses only damage that names such an object, and was found stricter. |
-| `Retentions` excuses [what a repair of lost deletes expires](../bugs/the-simulation-forgot-what-a-repair-expires.md) | The old check was wrong, and the mutation `instant-age` was still caught. **The excuse is a little too wide.** It covers ordinary cleanup too, lasts until a plain repair succeeds, and ignores a sound spare. |
+| `Retentions` excuses [what a repair of lost deletes expires](../bugs/the-simulation-forgot-what-a-repair-expires.md) | The old check was wrong, and the mutation `instant-age` was still caught. The excuse was too wide, since it covered ordinary cleanup, lasted until a plain repair succeeded, and ignored a sound spare. It has [since been narrowed](#since-a5d740c0). |
 | The oracle excuses a sweep with no checkpoint in a full store | An exception to a new rule, in one story whose store stays full. |
 | `Repairer` and `RottenOutputs` allow the repair of a vector whose copies were both missing | As strict for sound vectors. But two minutes of seeds did not catch the mutation `repair-may-pass`. A scripted test now catches it, and it is no longer tried on seeds. |
 | PyIceberg's tests send `Tidemark-Request` with a creation | The upgrade step, with the same assertions |
@@ -47,5 +47,29 @@ Three more tests failed in the first full run, each for a change that was meant.
 | `SeveralStoresTest` | The budget is higher by up to two looks for each commit. That is the price of [a fix for a loss](../bugs/commits-land-in-a-blank-store.md), and the other looks have their old bound. |
 | `UnreadableObjectTest`, `LostDeletesTest` | As strict. With a sound spare they would test no loss. |
 | The command line's `ManyFilesTest` uses G1 | Confirmed. It is new, and has half the least heap that the manual allows. It shows nothing about the usual collector. |
+
+## Since a5d740c0
+
+*Unread* means that no model but its author has given a verdict. Tests that only gained cases, or follow a new signature, are left out.
+
+| Change | Verdict |
+| --- | --- |
+| The [failover check](../bugs/the-failover-check-built-only-once.md) sends `Tidemark-Request`, and draws its keys from a list | As strict |
+| The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs. But it allows a hole on stores that lock no names too, and never demands that one is filled. |
+| The judge places a commit in doubt at its event | Confirmed, as above |
+| The history check lost the outdated allowances above | Unread, since the second review made that change |
+| `judge/wipes.py` judges a refusal by [the parts of its own try](../bugs/the-judge-read-another-trys-parts.md) | Unread |
+| `Retentions` and `Repairer` [excuse less](../bugs/a-repair-did-without-a-sound-spare.md) of what a repair expires | Unread |
+| `RandomRun` lets the store lock names in about a quarter of the seeds | Unread |
+| `ValuesFileTest` expects [a JSON number as a number](../bugs/a-json-number-passed-for-text.md) | Unread |
+| `KeyTextsTest` expects the bytes of a key that is not UTF-8, where it expected an error | Unread |
+| The purges of the node's `ErasureTest` send `Tidemark-Seen` | Unread |
+| `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector, and `ManyDeletesTest` no longer opts out of the low one | Unread |
+| `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | Unread |
+| `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | Unread |
+| `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Unread |
+| `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | Unread |
+| The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Unread |
+| The known bug `journey/77` is deleted. It expected a row that omits a struct of nulls to commit. | No bug. The stored struct would become null, so the refusal is right. |
 
 [Older allowances](promises-and-tests-that-gave-way.md) have their own table, and two of them are still too wide.
