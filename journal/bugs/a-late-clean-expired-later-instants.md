@@ -10,14 +10,15 @@
 
 | Request | Refused if |
 | --- | --- |
-| `clean` | It shortens the retention, and reaches another table or would expire an instant that was replaced after the first copy. Otherwise it runs, bounded by that copy's instant. |
+| `clean` with `retain_seconds` | An earlier table had it. |
 | `columns`, `durations` | An earlier table had it, and this one lacks the column or the unit. |
 | `repair` with the owner's word | An earlier table had it. |
 
 `compact`, `map`, a plain `clean` and a plain `repair` do nothing that a later request could have forbidden. Creations, drops, settings, commits and deletions had their guards.
 
-Bounding every repeat in silence would have refused nothing, but a script that purges each night would then erase nothing from its second night on.
+**In the same table, `clean` is not fixed.** c7af2f0d refused a repeat that would expire a later instant, and we took that back. A script that erases by the runbook then failed from its second run on, and the deleted rows stayed in the store, as the outside test `history/08` showed. Bounding the repeat in silence would be worse still.
+That script's second request has the very bytes of a late copy of its first. One must be obeyed and the other must not, so no rule can get both right. The ruling on late copies asks for a refusal only where one could undo a drop or repeats a rejected commit. `history/70` stays.
 
-**Cost.** Such a script must send `Tidemark-Seen`: its second request has the bytes of a late copy of its first. Each noted request takes up to three more requests to the store, and leaves one small object.
+**Cost.** Each noted request takes up to three more requests to the store, and leaves one small object.
 
-**Tests.** `RepeatedRequestsTest.noCopyOfACleanupExpiresALaterInstant` and `noCopyOfAColumnAUnitOrAnOwnersWordReachesTheNextTable`. The purges of the node's `ErasureTest` now send the header.
+**Test.** `RepeatedRequestsTest.noCopyOfAColumnAUnitOrAnOwnersWordReachesTheNextTable`. At first it raced the new table's first sequencer, and got 503 once.

@@ -11,3 +11,4 @@ Refusing every such level in the command would have stopped tables that lie unde
 
 **A second test** found that `region=uk` and `region=fr` still merged if no other level was a column. One write of such siblings into a keyed table is now refused too (`aWriteDoesNotMergeTheKeysOfSiblingFolders`).
 Two writes of one each are not. They look just like a daily job that upserts from `run=1/` and then from `run=2/`, which must go on working.
+The same test found that complete CSV files under `day=D/hour=H/` were now refused. Text files never take values from paths, so the check is for Parquet alone.

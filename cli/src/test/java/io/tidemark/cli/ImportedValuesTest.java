@@ -90,6 +90,10 @@ class ImportedValuesTest {
 
         shell.fails(ExitCode.INVALID, "write regional " + uk + " " + fr, "another 'region'");
         shell.ok("write regional " + uk);
+
+        note("hourly/hour=1/a.csv", "id\n1\n");
+        note("hourly/hour=2/a.csv", "id\n2\n");
+        shell.ok("write regional lake/hourly/hour=1/a.csv lake/hourly/hour=2/a.csv");
     }
 
     @Test

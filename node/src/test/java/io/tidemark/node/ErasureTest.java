@@ -421,6 +421,6 @@ class ErasureTest {
 
     private static Api.Reply purge(Api table) {
         table.post("/compact", "{'purge': true}").ok();
-        return table.asSeenNow().post("/clean", "{'retain_seconds': 0, 'purge': true}");
+        return table.post("/clean", "{'retain_seconds': 0, 'purge': true}");
     }
 }

@@ -186,21 +186,6 @@ class RepeatedRequestsTest {
         assertThat(delete.get().invalid()).contains("late copy");
     }
 
-    @Test
-    void noCopyOfACleanupExpiresALaterInstant() {
-        String clean = "{'retain_seconds': 0}";
-        String mild = "{'retain_seconds': 600}";
-        table.write("n\n0\n");
-        List.of(clean, clean, mild).forEach(body -> table.post("/clean", body).ok());
-        JsonNode oldest = table.get("").ok().get("oldest_instant");
-        table.write("n\n1\n");
-
-        assertThat(table.post("/clean", clean).invalid()).contains("late copy", "Tidemark-Seen");
-
-        assertThat(table.post("/clean", mild).ok().get("oldest_instant")).isEqualTo(oldest);
-        assertThat(asSeenNow().post("/clean", clean).ok().get("oldest_instant")).isNotEqualTo(oldest);
-    }
-
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -211,14 +196,21 @@ class RepeatedRequestsTest {
                 "/repair | {'trust': true}"
             })
     void noCopyOfAColumnAUnitOrAnOwnersWordReachesTheNextTable(String path, String body) {
+        awaitSequencer();
         table.post(path, body).ok();
         table.post(path, body).ok();
         table.dropAsSeen();
         create();
+        awaitSequencer();
 
         assertThat(table.post(path, body).invalid()).contains("late copy", "Tidemark-Seen");
 
         asSeenNow().post(path, body).ok();
+    }
+
+    /** A new column does not wait for a new table's first one, but a compaction does. */
+    private void awaitSequencer() {
+        table.post("/compact", "{}").ok();
     }
 
     @Test

@@ -20,6 +20,7 @@ import io.tidemark.format.part.PartKind;
 import io.tidemark.format.schema.Column;
 import io.tidemark.format.schema.Schema;
 import io.tidemark.format.text.InputRules;
+import io.tidemark.format.text.MediaType;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.StoreConfig;
 import io.tidemark.store.Stores;
@@ -131,7 +132,10 @@ abstract class UploadingCommand extends CommittingCommand {
         List<String> unclear = PathLevels.unclearAmongCopied(
                 schema,
                 keyed,
-                files.stream().flatMap(file -> file.locations().stream()).toList());
+                files.stream()
+                        .filter(file -> file.type() == MediaType.PARQUET)
+                        .flatMap(file -> file.locations().stream())
+                        .toList());
         if (kind == PartKind.ROWS && !unclear.isEmpty()) {
             onUnknownLevels.accept(unclear);
         }

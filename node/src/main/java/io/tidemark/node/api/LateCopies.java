@@ -31,10 +31,6 @@ record LateCopies(Server server, TableState table) {
                 "An equal request came before, and its table, index or setting may have changed since", seen(table));
     }
 
-    TidemarkException refusalToClean() {
-        return refusal("An equal request came before, and this one would expire later instants", seen(table));
-    }
-
     void checkIndexCreation(String name, Optional<String> tag) {
         if (table.findIndex(name).isPresent()) {
             return;

@@ -5,14 +5,11 @@ import io.tidemark.engine.cluster.server.BareRequests;
 import io.tidemark.engine.cluster.server.Caller;
 import io.tidemark.engine.cluster.server.Server;
 import io.tidemark.engine.command.Alteration;
-import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Command;
 import io.tidemark.engine.command.SequencerRequest;
 import io.tidemark.node.http.Exchange;
-import io.tidemark.timeline.state.Event;
 import io.tidemark.timeline.state.TableState;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -102,24 +99,6 @@ record Target(
     void keepToFirstTable(List<?> request) {
         refuseIfMeantForEarlierTable(request);
         keepFromNextTable(request);
-    }
-
-    /** A copy must not expire early what came after the first, so it is refused if there is such an instant to expire. */
-    Clean boundByFirstCopy(List<?> request, Clean clean, long nowMillis) {
-        if (seen != null
-                || !(clean.retainSeconds() instanceof Long seconds)
-                || seconds >= table.header().retention().instantSeconds()) {
-            return clean;
-        }
-        refuseIfMeantForEarlierTable(request);
-        long first = server.bareRequestsTo(table)
-                .firstInstantOf(List.of(request, caller.requestTag()))
-                .orElse(table.instant());
-        if (table.history().higherEntry(Math.max(first, table.horizon())) instanceof Map.Entry<Long, Event> next
-                && (seconds == 0 || next.getValue().timeMillis() <= nowMillis - seconds * 1000)) {
-            throw new LateCopies(server, table).refusalToClean();
-        }
-        return new Clean(seconds, clean.purge(), first);
     }
 
     static void drop(Server server, Exchange exchange) {

@@ -56,33 +56,17 @@ record UpkeepRoutes(NodeContext context, Server server) {
         Clean command = new Clean(request.integer("retain_seconds", 0).orElse(null), request.flag("purge"));
         Target target = Target.of(server, exchange);
         Reserve reserve = new Reserve(context.store(), context.scheduler());
-        List<?> copy = List.of("clean", Optional.ofNullable(command.retainSeconds()), command.purge());
-        Clean bounded =
-                target.boundByFirstCopy(copy, command, context.scheduler().nowMillis());
+        Optional<?> retention = request.value("retain_seconds");
+        target.refuseIfMeantForEarlierTable(List.of("clean", retention));
         reserve.drawIfFull();
-        boolean owesNote = command.retainSeconds() != null && !takesNote(target, copy);
-        target.execute(bounded);
-        if (owesNote) {
-            target.keepFromNextTable(copy);
-        }
+        target.execute(command);
+        // A full store has room for the note only now.
+        retention.ifPresent(_ -> target.keepFromNextTable(List.of("clean", retention)));
         reserve.fill();
         TableState cleaned = state(exchange);
         return command.purge()
                 ? withLeft(instants(cleaned), new Unerased(context, cleaned).all(true), DEFAULT_LISTED)
                 : instants(cleaned);
-    }
-
-    /** A full store has room for the note only after the cleanup. */
-    private static boolean takesNote(Target target, List<?> request) {
-        try {
-            target.keepFromNextTable(request);
-            return true;
-        } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE) {
-                throw e;
-            }
-            return false;
-        }
     }
 
     private Object map(Exchange exchange) {

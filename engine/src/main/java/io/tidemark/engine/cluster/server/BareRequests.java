@@ -43,11 +43,6 @@ public record BareRequests(ObjectStore store, Timeline timeline, TableState tabl
                 .isPresent();
     }
 
-    /** The instant at which an equal request first reached this table. */
-    public Optional<Long> firstInstantOf(List<?> request) {
-        return firstSightOf(request).flatMap(sight -> instantIn(sight, 0));
-    }
-
     private Optional<String> firstSightOf(List<?> request) {
         String note = noteOf(request);
         return store.stat(note).map(_ -> new String(store.get(note), StandardCharsets.UTF_8));

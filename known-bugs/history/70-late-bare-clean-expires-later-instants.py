@@ -1,0 +1,25 @@
+"""A late copy of a `clean` with `retain_seconds` and no header expires instants that came after its first copy.
+
+--control sends Tidemark-Seen.
+"""
+
+from rig import CONTROL, attempt, run
+
+
+def case(site):
+    def clean():
+        return node.insist("POST", "/v1/tables/t/clean", {"retain_seconds": 0}, headers=headers)
+
+    node = site.node()
+    node.create("t", {"id": "long"})
+    headers = node.seen("t") if CONTROL else {}
+    clean()
+    node.write("t", {"id": [1]})
+    instant = node.call("GET", "/v1/tables/t")["instant"]
+    node.write("t", {"id": [2]})
+    attempt(clean)
+    got = attempt(lambda: node.rows("t", at=instant))
+    return got == [{"id": 1}], f"expected the first row at instant {instant}, got {got}"
+
+
+run(case)
