@@ -35,3 +35,9 @@ class ClientValuesTest(TableTest):
             for ends in (1, missing), (missing, 1):
                 with self.subTest(ends), self.assertRaisesRegex(ValueError, "missing"):
                     tidemark.between(*ends)
+
+    def test_a_whole_frame_is_no_value(self) -> None:
+        for frame in (kind({"text": ["a"]}) for kind in [pandas.DataFrame, polars.DataFrame, pa.table]):
+            for condition in tidemark.equals, tidemark.one_of, tidemark.prefix:
+                with self.subTest(frame=type(frame)), self.assertRaisesRegex(TypeError, "whole table"):
+                    condition(frame)

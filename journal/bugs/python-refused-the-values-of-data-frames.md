@@ -13,3 +13,4 @@
 **The test** is `test_conditions_take_the_values_of_data_frames`.
 
 **A bug of this fix.** A second outside test found that `between(x, pandas.NaT)` now had an open end, and gave every row past `x`. A missing value at either end raises an error again, as a null of Arrow's now does too (`test_a_missing_value_does_not_open_a_range`).
+The same test found that `one_of(frame)` looked up the names of its columns, and so found nothing. A whole frame is now refused (`test_a_whole_frame_is_no_value`).

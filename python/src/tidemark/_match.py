@@ -10,6 +10,16 @@ from ._json import to_json
 class Match:
     fields: Mapping[str, object]
 
+    def __post_init__(self) -> None:
+        for value in self.fields.values():
+            _refuse_frame(value)
+
+
+def _refuse_frame(value: object) -> None:
+    """A frame yields its columns or their names, and not its rows."""
+    if hasattr(value, "columns") and len(getattr(value, "shape", ())) == 2:
+        raise TypeError("A condition cannot take a whole table. Give one of its columns, or its rows as tuples.")
+
 
 def equals(value: object) -> Match:
     return Match({"equals": value})
@@ -18,6 +28,7 @@ def equals(value: object) -> Match:
 def one_of(values: Iterable[object]) -> Match:
     if isinstance(values, str | bytes):
         raise TypeError("one_of takes several values. Use equals for one.")
+    _refuse_frame(values)
     return Match({"in": list(values)})
 
 
