@@ -20,4 +20,4 @@ Marking them at take-in would have been free. It lost because tables that are fo
 
 Above 4,096 files, each manifest's first file speaks for the others, so one such file among another writer's goes unnoticed there. So does any for a client that reads a source's manifests. The test is `test_false_bounds_hide_no_row`.
 
-**No file speaks for another any more** (`caveats/72`). A server reads every footer of the manifests that a plan with a literal needs, if the source has a name mapping. That costs two small reads for each file, once for each server and manifest, so by arithmetic minutes for the first such plan of millions of files. The test is `test_false_bounds_are_found_among_thousands_of_another_writers_files`.
+**No file speaks for another any more** (`caveats/72`). A server reads every footer of the manifests that a plan with a literal needs, if the source has a name mapping. That costs two small reads for each file, once for each server and manifest. We reckoned on minutes for millions of files, and were wrong. In an outside test with 40,001 files in one manifest, on a mock of S3 at 30 ms, the first plan gave no reply in 120 s, where 461ac376 took 4.9 s (`iceberg/82`). The test is `test_false_bounds_are_found_among_thousands_of_another_writers_files`.

@@ -58,15 +58,17 @@ Three more tests failed in the first full run, each for a change that was meant.
 | The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs. But it allows a hole on stores that lock no names too, and never demands that one is filled. |
 | The judge places a commit in doubt at its event | Confirmed, as above |
 | The history check lost the outdated allowances above | Unread, since the second review made that change |
-| `judge/wipes.py` judges a refusal by [the parts of its own try](../bugs/the-judge-read-another-trys-parts.md) | Unread |
-| `Retentions` and `Repairer` [excuse less](../bugs/a-repair-did-without-a-sound-spare.md) of what a repair expires | Unread |
+| `judge/wipes.py` judges a refusal by [the parts of its own try](../bugs/the-judge-read-another-trys-parts.md) | Stricter |
+| `Retentions` and `Repairer` [excuse less](../bugs/a-repair-did-without-a-sound-spare.md) of what a repair expires | Stricter |
 | `RandomRun` lets the store lock names in about a quarter of the seeds | Unread |
-| `ValuesFileTest` expects [a JSON number as a number](../bugs/a-json-number-passed-for-text.md) | Unread |
-| `KeyTextsTest` expects the bytes of a key that is not UTF-8, where it expected an error | Unread |
-| The purges of the node's `ErasureTest` send `Tidemark-Seen` | Unread |
+| `ValuesFileTest` expects [a JSON number as a number](../bugs/a-json-number-passed-for-text.md) | Stricter |
+| `KeyTextsTest` expects the bytes of a key that is not UTF-8, where it expected an error | As strict, but the refusal that moved to `IndexLookup.findAlone` has no test. |
+| The history check's load sends `Tidemark-Request` when it adds a column to a reused name | It is the upgrade step, and changes no judge. |
+| `SuccessorsTest` | Its read is stricter. It is **slightly laxer** in that it repairs before the restart, and its cold cases let the give-up fail. |
+| `YieldingSchedulerTest` follows the changed scheduler | Unread |
 | `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector, and `ManyDeletesTest` no longer opts out of the low one | Unread |
 | `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | Unread |
-| `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | Unread |
+| `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | It only adds cases. |
 | `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Unread |
 | `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | Unread |
 | The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Unread |

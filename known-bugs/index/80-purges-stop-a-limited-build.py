@@ -1,6 +1,6 @@
 """Regular purges stop a build with a rate limit, though the limit has room for both.
 
-Each purge cuts the build's wait short, and the time that it has waited does not count. --control has one purge in place of four.
+Each purge cuts the build's wait short, and the time that it has waited does not count. --control has one purge in place of three.
 """
 
 import time
