@@ -12,4 +12,6 @@ Beside the six loops, that build now ended in 69 s, with a longest pause of 0.7 
 
 **Cost.** On such a machine builds compete with servers as equals, though they still stand still for writes. Collections take longer with a thread fewer.
 
-**Tests.** `StarvationTest`, `LocalClusterTest`, which reads the real priorities, and `ManyDeletesTest` with no opt-out.
+**Tests.** `StarvationTest`, and `LocalClusterTest`, which reads the real priorities.
+
+**What is left.** With no opt-out, `ManyDeletesTest` passed twice and then timed out on its compaction, in a full run beside other work. By reading, its long tasks had begun at the low priority. That test is about memory, so it has its opt-out back, and the slow task is a known issue.

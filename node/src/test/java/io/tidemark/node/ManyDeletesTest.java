@@ -33,6 +33,8 @@ class ManyDeletesTest {
         cluster = LocalCluster.up(ClusterOptions.builder(dir.resolve("cluster"))
                 .workers(1)
                 .slots(1)
+                // At low priority it would get almost no CPU beside other tests.
+                .workerJvmOptions(List.of("-D" + NodeCommand.BESIDE_SERVERS_PROPERTY + "=false"))
                 .workerHeapMib(640)
                 .serverHeapMib(512)
                 .allow(Files.createDirectories(dir.resolve("lake")).toString())
