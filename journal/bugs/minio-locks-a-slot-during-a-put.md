@@ -57,4 +57,4 @@ I first left a successor's hole for the next trim to fill. A tester of the fix s
 **What is left.** That tester also stopped commits for 26 s with a second stalled put, which waits for the first one's lock. A fence has rivals, so its slot cannot be decided for it (`known-bugs/stores/70`). A step also still lasts as long as a stall of the whole store.
 
 **Tests.** `StalledPutTest`, `WrappersTest.aListingAnswersForANameThatAStalledPutHasLocked`, and a quarter of the random seeds. The mutations are `one-hole`, `hole-won` and `hole-filled`.
-The oracle had refused any slot after one with only a copy. It now allows one that is marked, checks what lands in it, and refuses a second.
+The oracle had refused any slot after one with only a copy. On a store that locks names it now allows one that is marked, checks what lands in it, and refuses a second.

@@ -13,6 +13,7 @@ import io.tidemark.simulation.model.Question;
 import io.tidemark.simulation.model.TableModel;
 import io.tidemark.simulation.model.Write;
 import io.tidemark.simulation.source.ModelSource;
+import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.RarePath;
 import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
@@ -57,6 +58,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Oracle implements StoreWatcher {
     private final World world;
+    private final Faults faults;
     private final ObjectStore objects;
     private final TableModel model;
     private final Auditor auditor;
@@ -87,8 +89,9 @@ public final class Oracle implements StoreWatcher {
     private long acknowledged;
     private boolean storeIsFull;
 
-    Oracle(World world, ObjectStore objects, ReadCache auditCache, Schema schema) {
+    Oracle(World world, Faults faults, ObjectStore objects, ReadCache auditCache, Schema schema) {
         this.world = world;
+        this.faults = faults;
         this.objects = objects;
         this.model = new TableModel(Question.positionsOf(schema, schema.keyColumns()));
         this.auditor = new Auditor(world, objects, auditCache, model, sabotaged::contains);
@@ -347,7 +350,8 @@ public final class Oracle implements StoreWatcher {
         if (onlyCopied != null && !isLastSlotTrimmed()) {
             String mark = Witness.folderOf(state().id()) + "copies/holes/%016d".formatted(slots);
             Violation.unless(
-                    objects.stat(mark).isPresent(), () -> "Slot " + slot + " follows one that has only a copy");
+                    faults.storeLocksNames() && objects.stat(mark).isPresent(),
+                    () -> "Slot " + slot + " follows one that has only a copy");
             world.reach(RarePath.LOG_PASSED_A_HOLE);
             hole.put(slots, onlyCopied);
         }

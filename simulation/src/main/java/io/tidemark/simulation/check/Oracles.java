@@ -3,6 +3,7 @@ package io.tidemark.simulation.check;
 import io.tidemark.core.ReadCache;
 import io.tidemark.engine.deletion.Deletions;
 import io.tidemark.format.schema.Schema;
+import io.tidemark.simulation.world.Faults;
 import io.tidemark.simulation.world.InlineScheduler;
 import io.tidemark.simulation.world.StoreWatcher;
 import io.tidemark.simulation.world.Violation;
@@ -24,6 +25,7 @@ public final class Oracles implements StoreWatcher {
     private static final Pattern COPY = Pattern.compile("witness/[^/]+/copies/[0-9]+");
 
     private final World world;
+    private final Faults faults;
     private final ObjectStore objects;
     private final ReadCache auditCache;
     private final String mainName;
@@ -31,13 +33,14 @@ public final class Oracles implements StoreWatcher {
     private final Map<String, Oracle> byId = new HashMap<>();
 
     /** The main table's oracle is there before its table, which is created only once. */
-    public Oracles(World world, ObjectStore objects, String mainName, Schema mainSchema) {
+    public Oracles(World world, Faults faults, ObjectStore objects, String mainName, Schema mainSchema) {
         this.world = world;
+        this.faults = faults;
         this.objects = objects;
         // As on a node, the reads of all tables share it.
         this.auditCache = new ReadCache(new InlineScheduler(world), Long.MAX_VALUE);
         this.mainName = mainName;
-        this.main = new Oracle(world, objects, auditCache, mainSchema);
+        this.main = new Oracle(world, faults, objects, auditCache, mainSchema);
         world.onLogging(
                 Deletions.FAILS,
                 told -> of((String) told[2]).noteFailingDeletion((String) told[1], (Throwable) told[0]));
@@ -74,7 +77,7 @@ public final class Oracles implements StoreWatcher {
 
     private Oracle oracleOf(Batch first) {
         TableHeader header = ((TableCreated) first.changes().getFirst()).header();
-        return header.name().equals(mainName) ? main : new Oracle(world, objects, auditCache, header.schema());
+        return header.name().equals(mainName) ? main : new Oracle(world, faults, objects, auditCache, header.schema());
     }
 
     /** As in {@code tables/ID/...} and {@code log/ID/...}. */

@@ -62,7 +62,7 @@ public final class Cluster {
         this.table = new TableDefinition(TABLE, schema, retention);
         this.settings = settings;
         this.source = new ModelSource(schema, objects, world::nanos);
-        this.oracles = new Oracles(world, objects, TABLE, schema);
+        this.oracles = new Oracles(world, faults, objects, TABLE, schema);
     }
 
     /** Starts the nodes, creates the table, and runs the world until the script ends. */

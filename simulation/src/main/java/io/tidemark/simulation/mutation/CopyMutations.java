@@ -63,7 +63,19 @@ final class CopyMutations {
                             "A trim first waits for a stalled put",
                             "Trim around it",
                             new Edit("TableLog", "stalledSlots().fillHolesThrough(checkpointSlot);", ""))
-                    .shownBy("StalledPutTest#aTrim*"));
+                    .shownBy("StalledPutTest#aTrim*"),
+            new Mutation(
+                            "draft-awaited",
+                            "A trim waits for its server's late drafts and copies",
+                            "Trim at once",
+                            new Edit("TableLog", "awaitPutsThrough(checkpointSlot);", ""))
+                    .shownBy("StalledPutTest#aPurgeWaits*"),
+            new Mutation(
+                            "draft-forgotten",
+                            "A draft or a copy that lands after a successor's trim is deleted",
+                            "Leave it",
+                            new Edit("SlotWriter", "log.copies().forgetThrough(slot);", ""))
+                    .shownBy("StalledPutTest#aDeposed*"));
 
     private CopyMutations() {}
 }

@@ -138,7 +138,7 @@ public final class Faults {
         storeLocksNames = true;
     }
 
-    boolean storeLocksNames() {
+    public boolean storeLocksNames() {
         return storeLocksNames;
     }
 

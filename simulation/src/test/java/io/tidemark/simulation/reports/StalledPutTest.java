@@ -99,6 +99,45 @@ class StalledPutTest {
         });
     }
 
+    @Test
+    void aPurgeWaitsForALateDraftOrCopy() {
+        for (String name : List.of("/drafts/", "/copies/0")) {
+            tell(story -> {
+                Hold put = story.hold(call -> call.writes() && call.subject().contains(name));
+                story.write(row(2, "a"));
+                String late = put.awaitCaught(story.client.process()).subject();
+
+                CompletableFuture<?> purge = story.meanwhile(client -> client.execute(new Clean(0L, true)));
+
+                assertThat(endsWithin(story, purge, 8)).isFalse();
+                put.release();
+                story.outcomeOf(purge);
+                assertThat(story.cluster.stores(late)).isFalse();
+            });
+        }
+    }
+
+    @Test
+    void aDeposedSequencerDeletesADraftThatLandsAfterThePurge() {
+        tell(story -> {
+            Machine first = story.cluster.sequencer();
+            Machine other =
+                    story.cluster.servers().get(1 - story.cluster.servers().indexOf(first));
+            Hold put = story.hold(call -> call.writes() && call.subject().contains("/drafts/"));
+            story.outcomeOf(commit(story, first, 2));
+            String late = put.awaitCaught(story.client.process()).subject();
+            first.process().pause();
+            story.outcomeOf(commit(story, other, 3));
+            story.client.through(other).execute(new Clean(0L, true));
+
+            put.release();
+            first.process().resume();
+            story.client.process().sleep(Duration.ofSeconds(1));
+
+            assertThat(story.cluster.stores(late)).isFalse();
+        });
+    }
+
     private static final class Stall {
         final Machine sequencer;
         final Machine other;

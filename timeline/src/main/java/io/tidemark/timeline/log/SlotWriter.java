@@ -165,13 +165,36 @@ final class SlotWriter {
     /** No commit fails for it, since it only saves a successor time. */
     private void putDraft(Head before, byte[] bytes) {
         if (lastDraft.isDone()) {
-            lastDraft = scheduler.start(() -> stalled.putDraft(before, bytes));
+            lastDraft = beginBeside(before.slot() + 1, () -> {
+                stalled.putDraft(before, bytes);
+                return true;
+            });
             scheduler.awaitDone(lastDraft, overdueFor(bytes));
         }
     }
 
     private void beginCopy(long slot, byte[] bytes) {
-        lastCopy = scheduler.fork(() -> log.copies().put(slot, bytes));
+        lastCopy = beginBeside(slot, () -> log.copies().put(slot, bytes));
+    }
+
+    /** A draft or a copy that landed after its trim would bring erased values back. Only this server's trims can wait for it. */
+    private CompletableFuture<Boolean> beginBeside(long slot, Supplier<Boolean> put) {
+        long startNanos = scheduler.nanoTime();
+        CompletableFuture<Boolean> answer = scheduler.fork(() -> {
+            boolean stored = put.get();
+            if (stored && scheduler.since(startNanos).compareTo(OVERDUE) >= 0) {
+                scheduler.start(() -> forgetIfTrimmed(slot));
+            }
+            return stored;
+        });
+        log.holdTrimUntil(answer, slot, scheduler);
+        return answer;
+    }
+
+    private void forgetIfTrimmed(long slot) {
+        if (log.isBelowBoundary(slot)) {
+            log.copies().forgetThrough(slot);
+        }
     }
 
     private static Duration overdueFor(byte[] bytes) {
@@ -249,7 +272,7 @@ final class SlotWriter {
 
     private boolean isDecidedByCopy(long slot, byte[] bytes) {
         return yieldsTrue(
-                scheduler.fork(() -> stalled.decideByCopy(slot, bytes)), LossCheck.GAP.plus(overdueFor(bytes)));
+                beginBeside(slot, () -> stalled.decideByCopy(slot, bytes)), LossCheck.GAP.plus(overdueFor(bytes)));
     }
 
     private boolean isStoreClaimed() {

@@ -21,6 +21,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -60,6 +63,8 @@ public final class TableLog {
 
     record Boundary(long generation, long firstSlot) {}
 
+    private record OpenPut(long slot, Runnable awaitEnd) {}
+
     private final ObjectStore store;
     private final int readableLevel;
     private final String slots;
@@ -68,6 +73,7 @@ public final class TableLog {
     private final AtomicReference<Boundary> knownBoundary = new AtomicReference<>(new Boundary(0, 1));
     private final AtomicLong distrustedThrough = new AtomicLong();
     private final AtomicLong reached = new AtomicLong();
+    private final Queue<OpenPut> openPuts = new ConcurrentLinkedQueue<>();
     private final Witness witness;
     private final Witness nearWitness;
     private final String tableId;
@@ -225,10 +231,24 @@ public final class TableLog {
                 .filter(location -> number(location) <= checkpointSlot)
                 .toList());
         pages.trim(checkpointSlot, thorough);
+        awaitPutsThrough(checkpointSlot);
         copies().forgetThrough(checkpointSlot);
         store.delete(listed(checkpoints)
                 .filter(location -> slotOf(location) < checkpointSlot)
                 .toList());
+    }
+
+    /** For the put of a slot's draft or copy, which may outlast its commit. */
+    void holdTrimUntil(CompletableFuture<?> put, long slot, Scheduler scheduler) {
+        OpenPut open = new OpenPut(slot, () -> scheduler.await(put.handle((_, _) -> true)));
+        openPuts.add(open);
+        put.whenComplete((_, _) -> openPuts.remove(open));
+    }
+
+    private void awaitPutsThrough(long slot) {
+        List.copyOf(openPuts).stream()
+                .filter(put -> put.slot() <= slot)
+                .forEach(put -> put.awaitEnd().run());
     }
 
     /**
