@@ -44,7 +44,7 @@ final class DecimalConversion implements Conversion {
         return Values.fit(type, unbounded(bytes, start, length));
     }
 
-    /** A number with too many digits lies at that end of the type. */
+    /** Only ever down, as for integers. */
     @Override
     public Conversion rounding() {
         BigDecimal greatest =
@@ -52,7 +52,7 @@ final class DecimalConversion implements Conversion {
         return new Boxed(
                 type,
                 (bytes, start, length) ->
-                        unbounded(bytes, start, length).min(greatest).max(greatest.negate()));
+                        Values.fit(type, unbounded(bytes, start, length).min(greatest)));
     }
 
     private BigDecimal unbounded(byte[] bytes, int start, int length) {

@@ -52,7 +52,7 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
                 type, (bytes, start, length) -> valueOf(Math.floorDiv(LittleEndian.getLong(bytes, start), THOUSAND)));
     }
 
-    /** A number that overflows lies at that end of the type. */
+    /** Too small a number has no such value, since rounding it up would put it on the excluded end of a range. */
     private long nearest(byte[] bytes, int start) {
         long number;
         try {
@@ -61,9 +61,12 @@ record IntegralConversion(Kind kind, Type.Primitive type) implements Conversion 
             boolean negative = kind == Kind.INT96
                     ? LittleEndian.getInt(bytes, start + Long.BYTES) < JULIAN_DAY_OF_1970
                     : kind != Kind.UINT64 && LittleEndian.getLong(bytes, start) < 0;
-            number = negative ? Long.MIN_VALUE : Long.MAX_VALUE;
+            if (negative) {
+                throw overflow;
+            }
+            number = Long.MAX_VALUE;
         }
-        return type == Type.Primitive.INT ? Math.max(Integer.MIN_VALUE, Math.min(Integer.MAX_VALUE, number)) : number;
+        return type == Type.Primitive.INT ? Math.min(Integer.MAX_VALUE, number) : number;
     }
 
     private long read(byte[] bytes, int start) {
