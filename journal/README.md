@@ -600,6 +600,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [Lost receipts had no way out](bugs/lost-receipts-had-no-way-out.md)
 - [Lost block sums stayed lost](bugs/lost-sums-stayed-lost.md)
 - [MinIO locks a slot while a put's body is on its way](bugs/minio-locks-a-slot-during-a-put.md)
+- [A late draft or copy outlived a purge](bugs/a-late-draft-outlived-a-purge.md)
 - [MinIO with two pools let two conditional puts win](bugs/minio-with-two-pools-let-two-puts-win.md)
 - [New deletes had their spare in memory](bugs/new-deletes-had-their-spare-in-memory.md)
 - [No commit passes after the upload store is retired](bugs/no-commit-passes-after-the-upload-store-is-retired.md)

@@ -55,7 +55,7 @@ Three more tests failed in the first full run, each for a change that was meant.
 | Change | Verdict |
 | --- | --- |
 | The [failover check](../bugs/the-failover-check-built-only-once.md) sends `Tidemark-Request`, and draws its keys from a list | As strict |
-| The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs. But it allows a hole on stores that lock no names too, and never demands that one is filled. |
+| The oracle allows one [marked hole](../bugs/minio-locks-a-slot-during-a-put.md) in the log | **Laxer**, as the design needs, and it never demands that a hole is filled. It has since been narrowed to stores that lock names, which nobody else has read. |
 | The judge places a commit in doubt at its event | Confirmed, as above |
 | The history check lost the outdated allowances above | Unread, since the second review made that change |
 | `judge/wipes.py` judges a refusal by [the parts of its own try](../bugs/the-judge-read-another-trys-parts.md) | Stricter |
@@ -66,11 +66,12 @@ Three more tests failed in the first full run, each for a change that was meant.
 | The history check's load sends `Tidemark-Request` when it adds a column to a reused name | It is the upgrade step, and changes no judge. |
 | `SuccessorsTest` | Its read is stricter. It is **slightly laxer** in that it repairs before the restart, and its cold cases let the give-up fail. |
 | `YieldingSchedulerTest` follows the changed scheduler | Unread |
-| `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector, and `ManyDeletesTest` no longer opts out of the low one | Unread |
-| `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | Unread |
+| `LocalClusterTest` expects [the normal priority](../bugs/a-worker-starved-on-a-busy-machine.md) for a worker's collector | Unread |
+| `ManyDeletesTest` lost its opt-out of the low priority, timed out, and has it back | Unread |
+| `SeveralStoresTest` [hides an input](../bugs/an-added-column-kept-a-lost-file-lost.md) to keep a file lost, where it added a column | The same assertions, but no refusal is covered while all inputs can be read. |
 | `ProgressTest` and `TablesThatShareFilesTest` have their earlier cases back | It only adds cases. |
-| `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Unread |
-| `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | Unread |
+| `DebtScanTest.aValueThatCannotBeRead*` expects [the rows of a lookup that cannot match that value](../bugs/an-unreadable-value-stopped-other-reads-and-deletions.md), where it expected an error | Stricter |
+| `PassingOverTest` demands that a fault [outlasts the retention](../bugs/a-waiting-read-cost-a-snapshot.md) also while a read waits, and one of `FollowMutations` follows the changed code | As strict on keeping snapshots. The bound of a minute for a waiting read is gone on purpose. |
 | The known bugs `caveats/23`, `iceberg/known-07`, `journey/70` and `journey/71` show narrower cases, as does `stores/70`, which was `stores/02` | Unread |
 | The known bug `journey/77` is deleted. It expected a row that omits a struct of nulls to commit. | No bug. The stored struct would become null, so the refusal is right. |
 
