@@ -18,3 +18,12 @@ So the limit holds on average there, but not in each moment, and a takeover forg
 **Cost.** A purge takes up to 10 s longer for each limited build that holds erased rows.
 
 **Tests.** Two more in `KeptProgressTest`. Without the fix the piece was replaced, and the purge ended, at once.
+
+## A bug of the fix: regular purges stopped the build
+
+**Found by** a tester of the fix (`index/80`). Each purge cut the build's wait short, and the time that it had waited was never credited. So the debt grew with every purge, though the limit had room for both.
+
+**Fix.** An interrupted wait counts. Crediting only the debt would still have starved a build whose purges come sooner than one task's wait. So an attempt that ends before its first task also leaves what it has saved towards that task to the next.
+The savings are never more than the tasks that were waiting. The script's pause after the last purge is now 22 s.
+
+**Test.** `KeptProgressTest.regularPurgesOnlySlowALimitedBuildDown` did no rows without the fix.

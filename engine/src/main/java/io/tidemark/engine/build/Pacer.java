@@ -21,6 +21,7 @@ final class Pacer {
     private final Term term;
     private final long indexId;
     private double owedRows;
+    private boolean hasPaid;
     private long paidNanos;
     private volatile long paidRate;
     private double escapedRows;
@@ -61,6 +62,9 @@ final class Pacer {
 
     private void await(Job job, Duration wait) {
         term.awaitCondition(wait, () -> job.failed() || rowsPerSecond() != paidRate);
+        if (job.failed()) {
+            credit(paidRate);
+        }
         job.check();
     }
 
@@ -90,12 +94,25 @@ final class Pacer {
 
     private synchronized Duration settle(double moreRows) {
         long rate = rowsPerSecond();
-        long now = term.scheduler().nanoTime();
-        double paidRows = rate * ((now - paidNanos) / 1e9);
-        owedRows = rate == 0 ? 0 : Math.max(0, owedRows - paidRows) + moreRows;
-        term.backfills().setRowsAhead(indexId, rate == 0 ? 0 : term.backfills().rowsAhead(indexId) - paidRows);
-        paidNanos = now;
+        credit(rate);
+        owedRows = rate == 0 ? 0 : owedRows + moreRows;
         paidRate = rate;
-        return owedRows == 0 ? Duration.ZERO : Duration.ofNanos((long) Math.ceil(owedRows / rate * 1e9));
+        if (owedRows > 0) {
+            return Duration.ofNanos((long) Math.ceil(owedRows / rate * 1e9));
+        }
+        hasPaid = true;
+        term.backfills().setRowsAhead(indexId, owedRows);
+        return Duration.ZERO;
+    }
+
+    /** An attempt that ends before its first task leaves its wait to the next, or regular purges would stop the build. */
+    private synchronized void credit(long rate) {
+        long now = term.scheduler().nanoTime();
+        double paidRows = Math.min(Math.max(0, owedRows), rate * ((now - paidNanos) / 1e9));
+        paidNanos = now;
+        owedRows -= paidRows;
+        if (!hasPaid) {
+            term.backfills().setRowsAhead(indexId, term.backfills().rowsAhead(indexId) - paidRows);
+        }
     }
 }

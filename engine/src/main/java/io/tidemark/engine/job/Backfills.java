@@ -49,13 +49,13 @@ public final class Backfills {
         }
     }
 
-    /** How far erasure has taken a build past its rate limit. That outlasts the build's attempts. */
+    /** How far erasure has taken a build past its rate limit, or if negative, how much it has waited for in vain. That outlasts its attempts. */
     public synchronized double rowsAhead(long indexId) {
         return rowsAhead.getOrDefault(indexId, 0.0);
     }
 
     public synchronized void setRowsAhead(long indexId, double rows) {
-        rowsAhead.compute(indexId, (_, _) -> rows > 0 ? rows : null);
+        rowsAhead.compute(indexId, (_, _) -> rows != 0 ? rows : null);
     }
 
     /** Returns false while the job's build is halted. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +136,32 @@ class KeptProgressTest {
             story.client.execute(new LimitIndex(index, 0));
             story.awaitIndexes();
             assertEveryRowIsFound(story);
+        });
+    }
+
+    /** A purge filters one piece of 400 rows in 20 s, and a task waits 400 s, so the limit has room for both. */
+    @Test
+    void regularPurgesOnlySlowALimitedBuildDown() {
+        int pieceRows = 400;
+        int purges = 12;
+        Story.tell(1, Story.TAGGED, SHORT, settings(false).with(Map.of("task_rows", "65536")), story -> {
+            IntStream.range(0, purges).forEach(file -> story.write(rows(2 * file, 2 * file + 2)));
+            story.write(rows(2 * purges, pieceRows));
+            IntStream.range(1, 8).forEach(piece -> story.write(rows(piece * pieceRows, (piece + 1) * pieceRows)));
+            long index = story.client.plan("tag", List.of("tag"), Layout.SORTED, 5L * pieceRows / 2);
+            story.await("a piece", () -> story.state().index("tag").rowsDone() > 0);
+            story.client.execute(new LimitIndex(index, 1));
+            story.client.process().sleep(Duration.ofSeconds(2));
+            long before = story.state().index("tag").rowsDone();
+
+            for (int file = 0; file < purges; file++) {
+                story.delete(2 * file, 2 * file + 1);
+                story.compact();
+                story.cleanAll();
+                story.client.process().sleep(Duration.ofSeconds(60));
+            }
+
+            assertThat(story.state().index("tag").rowsDone() - before).isEqualTo(pieceRows);
         });
     }
 
