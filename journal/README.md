@@ -549,6 +549,7 @@ An entry tells of its own time, and [the manual](../README.md#documentation) of 
 - [A lone registered file never got a digest](bugs/a-lone-registered-file-got-no-digest.md)
 - [A lost file made settling read all its missed keys every minute](bugs/a-lost-file-made-settling-read-its-missed-keys-again.md)
 - [A lost file slowed a table's builds](bugs/a-lost-file-slowed-builds.md)
+- [Cleanup took the second copy of unsettled keys](bugs/cleanup-took-the-second-copy-of-keys.md)
 - [One lost key set made a keyed table unreadable for good](bugs/a-lost-key-set-ended-a-table.md)
 - [A lost layout was replaced by another](bugs/a-lost-layout-was-replaced.md)
 - [A lost list hid replaced files from a purge](bugs/a-lost-list-hid-replaced-files.md)

@@ -13,7 +13,9 @@ import io.tidemark.engine.lookup.MapNames;
 import io.tidemark.engine.plan.PlanObjects;
 import io.tidemark.engine.receipts.ReceiptArchiver;
 import io.tidemark.format.part.UploadName;
+import io.tidemark.format.tail.PartKeys;
 import io.tidemark.store.OldVersion;
+import io.tidemark.store.Reserve;
 import io.tidemark.timeline.change.Cleaned;
 import io.tidemark.timeline.change.TableAltered;
 import io.tidemark.timeline.state.DataFile;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +43,7 @@ public final class Cleanup {
     private static final int FILES_PER_RECORD = 1000;
     private static final int OBJECTS_PER_REQUEST = 1000;
     private static final int PARALLEL_DELETES = 2;
+    private static final int PARALLEL_KEY_SETS = 8;
     private static final int LEAST_LISTS_PER_ROUND = 4;
     /** Looking for a list's files may take a thousand requests, so a round takes a share of the lists. */
     private static final int ROUNDS_PER_LIST = 12;
@@ -51,9 +56,12 @@ public final class Cleanup {
     private final Listings listings;
     private final InstantAges ages;
     private final FilePacking packing;
+    private final Consumer<PartKeys> giveTwoCopies;
     private volatile long oldestOpenUpload = Long.MAX_VALUE;
 
-    public Cleanup(Term term, IndexJobs indexes) {
+    /** @param giveTwoCopies returns once a key set no longer depends on its data file, or cannot be saved */
+    public Cleanup(Term term, IndexJobs indexes, Consumer<PartKeys> giveTwoCopies) {
+        this.giveTwoCopies = giveTwoCopies;
         this.term = term;
         this.indexes = indexes;
         this.listings = new Listings(term);
@@ -181,9 +189,39 @@ public final class Cleanup {
     }
 
     private void expire(TableState state, RetentionInquiry.Proof proof, Effort effort) {
+        List<Long> dead = state.files().idsRemovedThrough(proof.horizon);
+        Map<Long, TidemarkException> needed = dead.isEmpty() ? Map.of() : stillNeededForKeys(state, proof.horizon);
+        expire(state, proof, dead.stream().filter(id -> !needed.containsKey(id)).toList(), effort);
+        needed.values().stream().findFirst().ifPresent(failure -> {
+            if (effort != Effort.BACKGROUND) {
+                throw failure;
+            }
+            LOG.warn("Table {} keeps old files until their keys have a twin. {}", state.name(), failure.getMessage());
+        });
+    }
+
+    /** A file is the second copy of its unsettled keys, so they get another first. Returns, by file, why that failed. */
+    private Map<Long, TidemarkException> stillNeededForKeys(TableState state, long horizon) {
+        Map<Long, TidemarkException> failures = new ConcurrentSkipListMap<>();
+        term.scheduler().map(state.tail().keysBetween(0, horizon), PARALLEL_KEY_SETS, keys -> {
+            if (state.files().addedBy(keys) instanceof DataFile file && file.removedAt() <= horizon) {
+                try {
+                    giveTwoCopies.accept(keys);
+                } catch (TidemarkException e) {
+                    // Only expiry can make room in a full store.
+                    if (!Reserve.isFull(e)) {
+                        failures.put(file.id(), e);
+                    }
+                }
+            }
+            return keys;
+        });
+        return failures;
+    }
+
+    private void expire(TableState state, RetentionInquiry.Proof proof, List<Long> dead, Effort effort) {
         long horizon = proof.horizon;
         long voidBefore = proof.voidBefore;
-        List<Long> dead = state.files().idsRemovedThrough(horizon);
         if (dead.isEmpty()
                 && horizon == state.horizon()
                 && voidBefore == state.ledger().voidBefore()) {

@@ -80,7 +80,7 @@ public final class TableJobs {
         this.folding = new Folding(term, unreadable);
         this.deletions = new Deletions(term, folding);
         this.compaction = new Compaction(term, unreadable, gaps);
-        this.cleanup = new Cleanup(term, indexes);
+        this.cleanup = new Cleanup(term, indexes, new TwinRepair(term)::giveTwoCopies);
         this.checkpoints = new Checkpoints(term, timeline);
         this.successors = new Successors(term, newDeletes);
         this.smallFiles = new SmallFiles(term);

@@ -1,11 +1,13 @@
 package io.tidemark.engine.repair;
 
+import io.tidemark.core.ErrorCode;
 import io.tidemark.core.HeapGate;
 import io.tidemark.core.MissingObjectException;
 import io.tidemark.engine.NodeContext;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.engine.job.ReadFaults;
 import io.tidemark.engine.job.Term;
+import io.tidemark.format.tail.PartKeys;
 import io.tidemark.store.ObjectInfo;
 import io.tidemark.store.ObjectStore;
 import io.tidemark.store.Slice;
@@ -18,9 +20,12 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +62,32 @@ public final class TwinRepair {
         List<String> chosen = unseen.subList(0, Math.min(unseen.size(), OBJECTS_PER_ROUND));
         seenInThisPass.addAll(chosen);
         mend(state, Set.copyOf(chosen));
+    }
+
+    /** For the keys of rows whose file is about to go. A key set that is lost already is first read from it again. */
+    public void giveTwoCopies(PartKeys part) {
+        TableState state = term.state();
+        String location = part.keys().slice().location();
+        ReadLiveness read = Objects.requireNonNull(
+                ReadLiveness.byObject(List.of(part), List.of(), Stream.empty()).get(location));
+        List<String> sound = soundCopies(state, location, read);
+        if (sound.isEmpty() && new LostKeys(term).remake(location)) {
+            sound = List.of(location);
+        }
+        if (sound.size() != 1) {
+            return;
+        }
+        copyToTheOther(location, sound.getFirst());
+        if (soundCopies(state, location, read).size() < 2 && isInTail(part)) {
+            throw ErrorCode.UNAVAILABLE.error("The store did not keep a copy of the keys in " + location);
+        }
+    }
+
+    private boolean isInTail(PartKeys part) {
+        return term.state()
+                .tail()
+                .keysBetween(part.instant() - 1, part.instant())
+                .contains(part);
     }
 
     /** @param lost objects of which neither copy can be read */
@@ -98,21 +129,26 @@ public final class TwinRepair {
         List<String> sound = soundCopies(state, location, read);
         // If cleanup has just been between the two, its next round takes the new copy.
         if (sound.size() == 1) {
-            String from = sound.getFirst();
-            String to = from.equals(location) ? Twins.of(location) : location;
-            ObjectStore store = term.node().store();
-            long size = store.stat(from).map(ObjectInfo::size).orElse(0L);
-            try {
-                HeapGate.during(term.scheduler(), size, "a copy of " + from, () -> {
-                    store.put(to, store.get(from));
-                    return to;
-                });
-                LOG.warn("{} was missing or damaged, and has been written from its twin", to);
-            } catch (MissingObjectException lostOrCleanedUp) {
-                if (twinned(term.confirmedState()).contains(location)) {
-                    throw lostOrCleanedUp;
-                }
+            copyToTheOther(location, sound.getFirst())
+                    .ifPresent(to -> LOG.warn("{} was missing or damaged, and has been written from its twin", to));
+        }
+    }
+
+    /** Returns the name that it wrote, unless the object has gone rightly. */
+    private Optional<String> copyToTheOther(String location, String from) {
+        String to = from.equals(location) ? Twins.of(location) : location;
+        ObjectStore store = term.node().store();
+        long size = store.stat(from).map(ObjectInfo::size).orElse(0L);
+        try {
+            return HeapGate.during(term.scheduler(), size, "a copy of " + from, () -> {
+                store.put(to, store.get(from));
+                return Optional.of(to);
+            });
+        } catch (MissingObjectException lostOrCleanedUp) {
+            if (twinned(term.confirmedState()).contains(location)) {
+                throw lostOrCleanedUp;
             }
+            return Optional.empty();
         }
     }
 

@@ -98,7 +98,13 @@ final class LossMutations {
                     "lost-catalog-entry",
                     "A name is not given away while a live table is listed under it",
                     "Go by the catalog alone",
-                    new Edit("TableMaker", "tables.lostEntries().requireNoneNamed(name);", "")));
+                    new Edit("TableMaker", "tables.lostEntries().requireNoneNamed(name);", "")),
+            new Mutation(
+                            "keys-before-expiry",
+                            "A file expires only once its unsettled keys have two copies",
+                            "Leave that to later upkeep",
+                            new Edit("Cleanup", "giveTwoCopies.accept(keys);", ""))
+                    .shownBy("TwinsTest#*nsettledKeys*"));
 
     private LossMutations() {}
 }

@@ -2,16 +2,21 @@ package io.tidemark.simulation.reports;
 
 import static io.tidemark.simulation.reports.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.ErrorCode;
 import io.tidemark.engine.Settings;
+import io.tidemark.engine.command.Clean;
 import io.tidemark.engine.command.Compact;
 import io.tidemark.engine.command.Repair;
 import io.tidemark.engine.command.Settle;
 import io.tidemark.engine.job.NamedObjects;
 import io.tidemark.format.run.Layout;
+import io.tidemark.format.tail.PartKeys;
 import io.tidemark.format.vector.DeleteLogShard;
+import io.tidemark.simulation.cluster.Client;
 import io.tidemark.simulation.cluster.Machine;
+import io.tidemark.simulation.model.Cargo;
 import io.tidemark.simulation.world.Hold;
 import io.tidemark.store.Slice;
 import io.tidemark.store.Twins;
@@ -28,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One copy of what records a plain delete is lost or rots. No read fails, and the row stays dead. */
 class TwinsTest {
@@ -137,6 +143,69 @@ class TwinsTest {
 
             assertThat(story.cluster.stores(Twins.of(record.location()))).isTrue();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unsettledKeysGetTwoCopiesBeforeTheirFileExpires(boolean lostAlready) {
+        withKeysOfAReplacedFile((story, keys) -> {
+            if (lostAlready) {
+                story.cluster.oracle().sabotage(keys);
+            }
+
+            story.client.execute(new Clean(0L, false));
+
+            assertThat(story.state().files().addedBy(firstKeysIn(story))).isNull();
+            String location = firstKeysIn(story).keys().slice().location();
+            assertThat(List.of(location, Twins.of(location))).allMatch(story.cluster::stores);
+        });
+    }
+
+    @Test
+    void aFileStaysUntilItsUnsettledKeysHaveTheirTwin() {
+        withKeysOfAReplacedFile((story, keys) -> {
+            story.cluster
+                    .faults()
+                    .refuse(
+                            call -> call.writes() && call.subject().equals(Twins.of(keys)),
+                            _ -> ErrorCode.UNAVAILABLE.error("Away"),
+                            Duration.ofHours(1));
+
+            assertThat(Client.succeeds(() -> story.client.execute(new Clean(0L, false))))
+                    .isFalse();
+
+            assertThat(story.state().files().addedBy(firstKeysIn(story))).isNotNull();
+            story.cluster.faults().heal();
+            story.client.execute(new Clean(0L, false));
+            assertThat(story.state().files().addedBy(firstKeysIn(story))).isNull();
+        });
+    }
+
+    /** A file that cannot be read keeps the later commits in the tail. */
+    private static void withKeysOfAReplacedFile(BiConsumer<Story, String> script) {
+        Settings settings = Settings.DEFAULT.with(Map.of("upkeep_millis", "86400000", "clean_millis", "86400000"));
+        Story.tell(1, Story.TAGGED, Retention.DEFAULT, settings, story -> {
+            Cargo first = story.client.writeFile(Story.TAGGED, List.<Object[]>of(row(1, "old"), row(2, "b")));
+            story.client.commit(story.client.newRequest(List.of(first), false));
+            story.cluster
+                    .oracle()
+                    .sabotage(story.state()
+                            .retainedFiles()
+                            .findFirst()
+                            .orElseThrow()
+                            .source()
+                            .location());
+            story.write(row(1, "new"), row(3, "c"));
+            story.write(row(3, "again"));
+            assertThatThrownBy(story::compact).hasMessageContaining("--give-up");
+            assertThat(story.state().files().addedBy(firstKeysIn(story)).removedAt())
+                    .isLessThanOrEqualTo(story.state().instant());
+            script.accept(story, firstKeysIn(story).keys().slice().location());
+        });
+    }
+
+    private static PartKeys firstKeysIn(Story story) {
+        return TailCommit.partsOf(story.state().tail().commits().values()).getFirst();
     }
 
     private static void assertDeletedAfterARestart(Story story) {
